@@ -21,7 +21,7 @@ ALLOWED_IMPORTS = {
     "consensus": {"errors"},
     "queries": {"errors", "base", "privacy"},
     "dictionary": STATISTICS,
-    "estimation": STATISTICS,
+    "estimation": STATISTICS | {"dictionary"},
     "tasks": STATISTICS | {"dictionary", "estimation"},
     "transport": {"errors", "consensus"},
     "ledger": LIBRARIES - {"model", "likelihood", "estimation", "tasks"},

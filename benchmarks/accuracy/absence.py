@@ -31,6 +31,7 @@ from scipy import special, stats
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.absences import is_small_consortium
 from choiceledger.model.data.diaries import Diaries
@@ -48,7 +49,7 @@ from choiceledger.queries.node_weights import (
     has_improbable_absence,
     measure_imbalance,
 )
-from choiceledger.queries.records import Classification, FitTask, TableDefinition, TabulationTask
+from choiceledger.queries.records import Classification, TableDefinition
 from choiceledger.queries.silent_groups import find_silent_groups
 from choiceledger.simulation.local.churn import MEAN_FROZEN_MS, STEP_MS, schedule_freezes
 from choiceledger.simulation.presence import PresenceModel
@@ -60,6 +61,7 @@ from choiceledger.simulation.synthetic.generating_model import (
     Term,
 )
 from choiceledger.simulation.synthetic.populations import PopulationSpec, draw_layout
+from choiceledger.tasks.tabulate.record import TabulationTask
 
 DIARY_COUNT = 2000
 # Name -> the population, and the probability that any node is frozen.

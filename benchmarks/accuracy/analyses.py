@@ -23,10 +23,19 @@ from benchmarks.cases import travellers
 from benchmarks.cases.travellers import MODES, Travellers
 from benchmarks.cases.winsorized_ratios import compute_winsorized_ratios
 from choiceledger.client.reporting.formatting import format_table
+from choiceledger.dictionary.tasks import Task
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.queries import records
 from choiceledger.queries.results import ResultRow, get_prefix
+from choiceledger.tasks.calibrate.record import CalibrationTask
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 
 POPULATION_SIZE = 100_000
 TABLES = (
@@ -55,7 +64,7 @@ def fit_privately(
     text: str, diaries: Diaries | InProcessNodes, epsilon: float, seed: int
 ) -> records.FittedModel | None:
     """Return None unless the fit of the model in text converges."""
-    result = run_job(records.FitTask(text), diaries, epsilon, seed)
+    result = run_job(FitTask(text), diaries, epsilon, seed)
     values, estimate = tuple(result.parameters.tolist()), result.estimate
     if not estimate.converged:
         return None
@@ -141,7 +150,7 @@ def list_outcomes(job: str, tables: Iterable, oracles: dict[str, Oracle], size=1
 def compare_fits(cohort: Travellers, fit, run_task) -> Outcome:
     other = np.multiply(fit.values, [1, 1, 1, 0.8, 1])
     fits = fit, records.FittedModel(fit.model_text, tuple(other))
-    statistics = run_task(records.ComparisonTask(fits)).statistics
+    statistics = run_task(ComparisonTask(fits)).statistics
     first, second = (
         np.vecdot(cohort.predict(x), cohort.get_choices()) for x in (fit.values, other)
     )
@@ -158,30 +167,28 @@ def run_study(case: str, size: int, epsilon: float, seed: int) -> list[Outcome]:
     cohort, holdout = (population.resample(size, generator) for _ in range(2))
     weight = records.Weight("weight", travellers.MAX_WEIGHT) if case == "weighted" else None
 
-    def run_task(task: records.Task, people: Travellers = cohort) -> records.Estimate:
+    def run_task(task: Task, people: Travellers = cohort) -> records.Estimate:
         diaries, job_seed = Diaries(people.offsets, people.columns), int(generator.integers(2**31))
         return run_job(task, diaries, epsilon, job_seed, offline_fraction=0).estimate
 
-    tabulation = records.TabulationTask(tuple(map(parse_table, TABLES)), None, weight)
+    tabulation = TabulationTask(tuple(map(parse_table, TABLES)), None, weight)
     outcomes = list_outcomes("tabulate", run_task(tabulation).tables, oracles, size)
     diaries = Diaries(cohort.offsets, cohort.columns)
     if not (fit := fit_privately(travellers.MODEL_TEXT, diaries, epsilon, seed)):
         return outcomes
     forecasts, fits = create_forecast_oracles(cohort, optimum), (fit,)
-    prediction = records.PredictionTask(
+    prediction = PredictionTask(
         fits, {"fare": "0.8 * fare"}, {}, weight, (), "b_cost", {"transit": "fare"}, "km"
     )
     outcomes += list_outcomes("predict", run_task(prediction).tables, forecasts)
-    tables = run_task(records.ElasticityTask(fits, ("fare",), weight)).tables[1:]
+    tables = run_task(ElasticityTask(fits, ("fare",), weight)).tables[1:]
     outcomes += list_outcomes("elasticities", tables, forecasts)
-    validation = records.ValidationTask(fits, (parse_segmentation("rain(0.5)"),), weight)
+    validation = ValidationTask(fits, (parse_segmentation("rain(0.5)"),), weight)
     outcomes += list_outcomes("validate", run_task(validation, holdout).tables[1:], oracles)
     terms = {name: {mode: column} for name, (mode, column) in TERMS.items()}
-    outcomes += list_outcomes(
-        "screen", run_task(records.ScreeningTask(fits, terms)).tables, oracles
-    )
+    outcomes += list_outcomes("screen", run_task(ScreeningTask(fits, terms)).tables, oracles)
     targets = dict(zip(MODES, TARGETS.tolist(), strict=True))
-    if (estimate := run_task(records.CalibrationTask(fits, targets, weight))).converged:
+    if (estimate := run_task(CalibrationTask(fits, targets, weight))).converged:
         calibration = create_calibration_oracles(cohort, optimum, fit, estimate)
         outcomes += list_outcomes("calibrate", estimate.tables, calibration)
     return [*outcomes, compare_fits(cohort, fit, run_task)]

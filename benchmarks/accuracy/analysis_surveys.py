@@ -16,11 +16,18 @@ import numpy as np
 from benchmarks.accuracy.analyses import Outcome, create_parser, fit_privately, format_coverage
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.surveys import load_specification
+from choiceledger.dictionary.tasks import Task
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.queries.results import ResultRow, get_prefix
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 
 # By survey: the segments, a cost column, a column with a long tail, and candidate terms.
 SETTINGS = {
@@ -50,31 +57,31 @@ NOISELESS_EPSILON = 1e9
 
 
 def compute_rows(
-    task: records.Task, nodes: ResampledNodes, epsilon: float, seed: int
+    task: Task, nodes: ResampledNodes, epsilon: float, seed: int
 ) -> dict[str, ResultRow]:
     tables = run_job(task, nodes, epsilon, seed, offline_fraction=0).estimate.tables
     return {row.name: row for table in tables for row in table.rows}
 
 
-def create_tasks(name: str, fit: records.FittedModel | None) -> dict[str, records.Task]:
+def create_tasks(name: str, fit: records.FittedModel | None) -> dict[str, Task]:
     segments, cost, column, terms = SETTINGS[name]
     texts = f"share choice(0.5, 1.5) by {segments}", f"mean {column}(0, 10000) by {segments}"
     tables = tuple(map(parse_table, (*texts, f"count by {segments}")))
-    tasks = {"tabulate": records.TabulationTask(tables)}
+    tasks = {"tabulate": TabulationTask(tables)}
     if name in WEIGHTS:
-        tasks["weighted"] = records.TabulationTask(tables, weight=WEIGHTS[name])
+        tasks["weighted"] = TabulationTask(tables, weight=WEIGHTS[name])
     if fit is None:
         return tasks
     candidates = {f"b_{index}": {mode: text} for index, (mode, text) in enumerate(terms)}
     return tasks | {
-        "predict": records.PredictionTask((fit,), {cost: f"0.8 * {cost}"}),
-        "elasticities": records.ElasticityTask((fit,), (cost,)),
-        "validate": records.ValidationTask((fit,), (parse_segmentation(segments),)),
-        "screen": records.ScreeningTask((fit,), candidates),
+        "predict": PredictionTask((fit,), {cost: f"0.8 * {cost}"}),
+        "elasticities": ElasticityTask((fit,), (cost,)),
+        "validate": ValidationTask((fit,), (parse_segmentation(segments),)),
+        "screen": ScreeningTask((fit,), candidates),
     }
 
 
-def create_nodes(name: str, task: records.Task, respondents: np.ndarray) -> ResampledNodes:
+def create_nodes(name: str, task: Task, respondents: np.ndarray) -> ResampledNodes:
     _, reference = load_specification(name)
     trips = reference.trips.select_dtypes(["number", "bool"])
     diaries = Diaries(reference.offsets, {key: trips[key].to_numpy(float) for key in trips})
@@ -88,7 +95,7 @@ def compute_truths(name: str) -> dict[str, dict[str, float]]:
         survey.format_model(),
         np.repeat(np.arange(reference.respondent_count), COPY_COUNT),
     )
-    fit = fit_privately(text, create_nodes(name, records.FitTask(text), respondents), 1e3, 0)
+    fit = fit_privately(text, create_nodes(name, FitTask(text), respondents), 1e3, 0)
     optimum = dict(zip(reference.names, reference.optimum.tolist(), strict=True))
     values = tuple(optimum[key] for key in parse_model(text).parameter_names)
     truths = {}
@@ -104,7 +111,7 @@ def run_study(
     survey, reference = load_specification(name)
     generator, text = np.random.default_rng(seed), survey.format_model()
     sample, holdout = generator.integers(reference.respondent_count, size=(2, resident_count))
-    fit = fit_privately(text, create_nodes(name, records.FitTask(text), sample), epsilon, seed)
+    fit = fit_privately(text, create_nodes(name, FitTask(text), sample), epsilon, seed)
     outcomes, scale = [], resident_count / (COPY_COUNT * reference.respondent_count)
     for kind, task in create_tasks(name, fit).items():
         nodes = create_nodes(name, task, holdout if kind == "validate" else sample)

@@ -16,7 +16,8 @@ from scipy import stats
 from benchmarks.accuracy.analyses import fit_privately
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.clustered_logit import format_model_text, generate_panel
-from choiceledger.queries.records import ComparisonTask, ScreeningTask
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.screen.record import ScreeningTask
 
 _RESIDENT_COUNT = 6000
 _TEST_NAMES = ("compare", "screen", "likelihood ratio against chi-squared")

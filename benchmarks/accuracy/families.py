@@ -23,9 +23,9 @@ from benchmarks.cases.survey_corpus import SURVEYS
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
 from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import FitTask
 
 LONDON_HOUSEHOLD_COUNT = 5891
 # Each edit of a model file is a pattern and its replacement.

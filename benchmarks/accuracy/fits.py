@@ -9,6 +9,8 @@ misspecified model has none, so its intervals must contain the mean of the seeds
 
 import os
 
+from choiceledger.estimation.task import FitTask
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import json
@@ -26,7 +28,6 @@ from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 from choiceledger.simulation.synthetic.populations import (
     DEMO_PURPOSE,
     PopulationSpec,

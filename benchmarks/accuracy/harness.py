@@ -13,19 +13,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.dictionary.tasks import Task
 from choiceledger.estimation.measurement.matrices import unpack_triangle
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM, RHO_UNIT
-from choiceledger.queries.records import (
-    Estimate,
-    JobContext,
-    NodeImbalance,
-    QueryPlan,
-    StepResult,
-    Task,
-)
+from choiceledger.queries.records import Estimate, JobContext, NodeImbalance, QueryPlan, StepResult
 from choiceledger.queries.step_rule import decide_step
 from choiceledger.tasks.registry import create_planner, describe_task
 from choiceledger.tasks.resident_vectors import VectorSource, create_vector_source

@@ -9,6 +9,8 @@ bounded intervals. The width is the median of an interval's length over the non-
 
 import os
 
+from choiceledger.estimation.task import FitTask
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import multiprocessing
@@ -20,7 +22,6 @@ import numpy as np
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import FORMS, UNMATCHED_CASES, create_case, draw_settings
 from choiceledger.queries.intervals import INTERVAL_Z, compute_interval
-from choiceledger.queries.records import FitTask
 from choiceledger.tasks.resident_vectors import warm_up
 
 

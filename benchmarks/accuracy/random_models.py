@@ -7,6 +7,8 @@ The largest z-score of a converged fit shows gross errors, which a mean coverage
 
 import os
 
+from choiceledger.estimation.task import FitTask
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import multiprocessing
@@ -17,7 +19,6 @@ import numpy as np
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.random_models import generate_case
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
-from choiceledger.queries.records import FitTask
 from choiceledger.tasks.resident_vectors import warm_up
 
 

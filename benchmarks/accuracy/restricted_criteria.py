@@ -16,10 +16,10 @@ from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.surveys import load_specification, select_diaries
 from choiceledger.client.derived.restrictions import restrict_estimate
 from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.likelihood_ratios import QuadraticModel, estimate_likelihood_ratio
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.http.documents.job_documents import create_quadratic_details
-from choiceledger.queries.records import FitTask
 
 
 def maximize_likelihood(reference, counts, dropped_name=None):

@@ -16,8 +16,8 @@ import numpy as np
 from benchmarks.accuracy.fits import INTERVAL_Z
 from benchmarks.accuracy.harness import run_job
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 from choiceledger.simulation.synthetic.populations import (
     PRESETS,
     concatenate_diaries,

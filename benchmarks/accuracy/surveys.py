@@ -11,6 +11,8 @@ coefficient's and value of time's coverage of the optimum with the most extreme 
 
 import os
 
+from choiceledger.estimation.task import FitTask
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import json
@@ -37,7 +39,6 @@ from choiceledger.likelihood.kernel_evaluator import compile_kernels
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import FitTask
 from choiceledger.tasks.registry import forecast_precision
 
 GROSS_ERROR_Z = 5

@@ -12,15 +12,17 @@ from choiceledger.consensus.entries import GENESIS_INDEX, create_entry
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consensus.storage import DurableState
 from choiceledger.consortium import LEDGER_FILE_NAME, Consortium
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import compute_session_digest, encode_indices
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.storage.caches import CacheFiles
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, FitTask, QueryPlan
+from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, QueryPlan
 from choiceledger.simulation.cluster import INSTITUTION
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
+from choiceledger.tasks.registry import encode_task
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 
@@ -92,7 +94,7 @@ class LedgerHistory:
                 institution=INSTITUTION,
                 name=f"Mode choice study {job_id}",
                 purpose=DEMO_PURPOSE,
-                task=FitTask(PRESETS["metro"].model_text),
+                task=encode_task(FitTask(PRESETS["metro"].model_text)),
                 parameter_names=PARAMETER_NAMES,
                 column_names=("choice",),
                 epsilon=epsilon,

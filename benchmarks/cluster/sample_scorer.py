@@ -8,6 +8,7 @@ import numpy as np
 from benchmarks.accuracy.harness import InProcessNodes
 from choiceledger.ledger.entries import decode_entry
 from choiceledger.simulation.synthetic.populations import PRESETS, generate_population
+from choiceledger.tasks.registry import decode_task
 
 _SAMPLE = replace(PRESETS["metro"], resident_count=128, node_count=1, trip_count=2560)
 _CACHED_JOB_COUNT = 32
@@ -28,7 +29,7 @@ class SampleScorer:
         return self._weight * len(task.rows) * sums
 
     def _create_nodes(self, job_payload):
-        task = decode_entry(job_payload).task
+        task = decode_task(decode_entry(job_payload).task)
         if task.proposer == "plain":
             return None
         return InProcessNodes(task, [generate_population(_SAMPLE, self._seed)[1]], self._seed)

@@ -8,6 +8,8 @@ then answers them through the production padding. Times are medians, in ms.
 
 import os
 
+from choiceledger.estimation.task import FitTask
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import cProfile
@@ -27,7 +29,7 @@ from choiceledger.node.host import retain_freed_memory
 from choiceledger.node.scoring.capacity import compute_trip_capacity
 from choiceledger.node.scoring.padding import PaddedSource, PaddingContext
 from choiceledger.privacy.noise import sample_noise
-from choiceledger.queries.records import FitTask, QueryPlan
+from choiceledger.queries.records import QueryPlan
 from choiceledger.simulation.synthetic.populations import concatenate_diaries, generate_node
 from choiceledger.tasks.resident_vectors import create_vector_source
 

@@ -14,7 +14,7 @@ from benchmarks.huber_estimator.cases import convert_epsilon_to_rho, load_case
 from benchmarks.huber_estimator.compare import draw_rows
 from benchmarks.huber_estimator.consortium import Consortium, Respondents
 from benchmarks.huber_estimator.estimator import fit_model
-from choiceledger.queries.records import FitTask
+from choiceledger.estimation.task import FitTask
 
 RESIDENT_COUNT = 400_000
 

@@ -12,7 +12,7 @@ from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.huber_estimator.cases import SURVEY_NAMES, convert_epsilon_to_rho, load_case
 from benchmarks.huber_estimator.consortium import Consortium, Respondents
 from benchmarks.huber_estimator.estimator import Settings, clip_scores, compute_jacobians, fit_model
-from choiceledger.queries.records import FitTask
+from choiceledger.estimation.task import FitTask
 
 
 def draw_rows(case, resident_count, seed):

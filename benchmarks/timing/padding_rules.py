@@ -22,10 +22,10 @@ import numpy as np
 from scipy.stats import ks_2samp
 
 from benchmarks.accuracy.harness import run_job
+from choiceledger.estimation.task import FitTask
 from choiceledger.node.scoring import padding
 from choiceledger.node.scoring.capacity import compute_trip_capacity
 from choiceledger.node.scoring.warm_up import preload_node
-from choiceledger.queries.records import FitTask
 from choiceledger.simulation.synthetic.populations import (
     PRESETS,
     concatenate_diaries,

@@ -17,11 +17,11 @@ import numpy as np
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.verified_sums.norm_proof import Query
 from choiceledger.estimation.measurement.statistics import decode_statistic
+from choiceledger.estimation.task import FitTask
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.blocks import _locate_blocks
-from choiceledger.queries.records import FitTask
 from choiceledger.simulation.synthetic.populations import (
     PRESETS,
     concatenate_diaries,

@@ -8,6 +8,7 @@ from nacl.signing import SigningKey
 
 from benchmarks.cases.ledger_sums import create_masked_sum, create_released_sums
 from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Membership, create_entry
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger import entries
 from choiceledger.ledger.audit.export import sign_head, write_export
 from choiceledger.ledger.cohorts import (
@@ -16,7 +17,8 @@ from choiceledger.ledger.cohorts import (
 )
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import Estimate, FitTask, Move, QueryPlan
+from choiceledger.queries.records import Estimate, Move, QueryPlan
+from choiceledger.tasks.registry import encode_task
 from choiceledger.transport.identity import Role
 from tests.transport.support import PROFILE, CredentialFactory
 
@@ -84,7 +86,7 @@ class LedgerBuilder:
                 institution="transit",
                 name="",
                 purpose="planning",
-                task=FitTask("model"),
+                task=encode_task(FitTask("model")),
                 parameter_names=("b_cost",),
                 column_names=(),
                 epsilon=1.0,

@@ -9,8 +9,8 @@ from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from choiceledger.client.results import FitResult
 from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.task import FitTask
 from choiceledger.operator.http.documents.job_documents import create_quadratic_details
-from choiceledger.queries.records import FitTask
 from tests.client.documents import create_details
 
 NAMES = "time", "rain", "cost", "owner"

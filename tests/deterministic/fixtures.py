@@ -12,12 +12,13 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from nacl.signing import SigningKey
 from numpy.typing import NDArray
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger import entries
 from choiceledger.node.store.diary_store import StoredResident
 from choiceledger.node.store.store_file import Holdings
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 from choiceledger.privacy.units import QUANTIZED_NORM
-from choiceledger.queries.records import Estimate, FitTask, JobContext, Move, QueryPlan, StepResult
+from choiceledger.queries.records import Estimate, JobContext, Move, QueryPlan, StepResult
 from choiceledger.transport.identity import Identity, Role, create_subject
 
 START_TIME_MS = 1_800_000_000_000

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
-from choiceledger.queries.records import FitTask
 from tests.deterministic import fixtures
 from tests.deterministic.bit_flips import SITES, arm_flips
 from tests.deterministic.scheduler import require

@@ -6,12 +6,13 @@ from collections.abc import Callable
 
 import msgspec
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import Job
 from choiceledger.ledger.outcomes import ErrorCode, Outcome
 from choiceledger.operator.messages import ArchiveReply, Command, PeerHeartbeat, SnapshotRequest
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import FitTask
+from choiceledger.tasks.registry import encode_task
 from tests.deterministic import fixtures
 from tests.deterministic.cluster import Cluster
 from tests.deterministic.operator_process import OperatorProcess
@@ -112,7 +113,7 @@ class System(Cluster):
             institution="university",
             name="",
             purpose=fixtures.PURPOSE,
-            task=FitTask(fixtures.PIPELINED_MODEL if is_pipelined else "", step_count),
+            task=encode_task(FitTask(fixtures.PIPELINED_MODEL if is_pipelined else "", step_count)),
             parameter_names=("parameter",),
             column_names=fixtures.COLUMN_NAMES,
             epsilon=epsilon,

@@ -16,6 +16,7 @@ from choiceledger.node.scoring.padding import sum_vectors_with_checksum
 from choiceledger.node.scoring.scorer import Scorer, ScoringTask
 from choiceledger.protocol import messages as protocol
 from choiceledger.relay.core import RelayCore
+from choiceledger.tasks.registry import decode_task
 from tests.deterministic import fixtures
 from tests.deterministic.operator_process import OperatorProcess
 from tests.deterministic.process import Process
@@ -101,7 +102,7 @@ class RelayProcess(Process):
 
 
 def _create_summer(job, secrets):
-    source = fixtures.SecretVectorSource(job.task, secrets)
+    source = fixtures.SecretVectorSource(decode_task(job.task), secrets)
     return lambda *arguments: [sum_vectors_with_checksum(source, *arguments)]
 
 

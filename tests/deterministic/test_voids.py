@@ -11,6 +11,7 @@ from choiceledger.operator.keys import KeyKeeper
 from choiceledger.operator.messages import MembershipChange, ShareReply, ShareRequest
 from choiceledger.operator.queries import pipeline
 from choiceledger.operator.queries.coordinator import Coordinator
+from choiceledger.tasks.registry import decode_task, encode_task
 from tests.deterministic import fixtures, promise_checker
 from tests.deterministic.restore_run import create_backup
 from tests.deterministic.test_scenarios import (
@@ -319,7 +320,7 @@ def test_checkpoint_that_an_earlier_vouch_lost_holds_no_job(system):
 
 def test_invalid_later_plan_fails_the_job_only_after_its_paid_step(system, monkeypatch):
     submission = system.create_job(20, 3000)
-    task = replace(submission.task, model_text=fixtures.PIPELINED_MODEL)
+    task = encode_task(replace(decode_task(submission.task), model_text=fixtures.PIPELINED_MODEL))
     validate_plan, seal_counts = pipeline.validate_plan, []
 
     def reject_plan(plan, job, incumbent):

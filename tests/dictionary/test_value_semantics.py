@@ -6,7 +6,7 @@ import pytest
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.files import create_dictionary
 from choiceledger.dictionary.models import resolve_model, select_constraints
-from choiceledger.dictionary.tasks import list_weight_columns, resolve_task
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.data.design import build_design
 from choiceledger.model.data.diaries import Diaries
@@ -17,6 +17,9 @@ from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.tasks.common.models import select_columns
+from choiceledger.tasks.predict.record import PredictionTask
+from choiceledger.tasks.tabulate.record import TabulationTask
+from choiceledger.tasks.validate.record import ValidationTask
 
 CAR_LABELS = "0", "1", "2", "3+"
 DICTIONARY = create_dictionary(
@@ -76,7 +79,7 @@ def test_boolean_label_has_its_number_in_a_column_stored_as_text():
 @pytest.mark.parametrize("text", ["cars > 0", "cars", "min(cars, 2) == 2"])
 def test_arithmetic_on_a_column_with_a_text_label_is_refused(text):
     with pytest.raises(ModelError, match=r"holds labels.*cars == '3\+'"):
-        resolve_task(records.TabulationTask((), filter=text), DICTIONARY)
+        (TabulationTask((), filter=text)).resolve(DICTIONARY)
 
 
 def test_day_matches_each_of_its_times():
@@ -91,13 +94,13 @@ def test_day_matches_each_of_its_times():
 )
 def test_date_that_could_match_nothing_is_refused(text):
     with pytest.raises(ModelError, match="holds dates"):
-        resolve_task(records.TabulationTask((), filter=f"departure {text}"), DICTIONARY)
+        (TabulationTask((), filter=f"departure {text}")).resolve(DICTIONARY)
 
 
 def test_surplus_is_checked_against_the_dictionary():
-    task = records.PredictionTask((FIT,), {"cost_transit": "0"}, surplus="b * (cars == 'many')")
+    task = PredictionTask((FIT,), {"cost_transit": "0"}, surplus="b * (cars == 'many')")
     with pytest.raises(ModelError, match="no label 'many'"):
-        resolve_task(task, DICTIONARY)
+        (task).resolve(DICTIONARY)
 
 
 @pytest.mark.parametrize(
@@ -139,27 +142,27 @@ def test_only_a_change_of_an_availability_adds_a_mode(changes, fares):
 
 
 def test_earlier_fit_gets_the_conditions_of_a_later_dictionary_once():
-    task = resolve_task(records.ValidationTask((FIT,)), DICTIONARY)
+    task = (ValidationTask((FIT,))).resolve(DICTIONARY)
     actual = predict_transit_shares(task.fits[0].model_text, {})
     np.testing.assert_allclose(actual, [1 / (1 + np.exp(4)), 0, 0], atol=1e-12)
-    assert resolve_task(task, DICTIONARY) == task
+    assert (task).resolve(DICTIONARY) == task
 
 
 @pytest.mark.parametrize(
     "task",
     [
-        records.TabulationTask((), weight=records.Weight("expansion", np.inf)),
-        records.FitTask('weight = "Expansion"' + MODEL),
-        records.ValidationTask(
+        TabulationTask((), weight=records.Weight("expansion", np.inf)),
+        FitTask('weight = "Expansion"' + MODEL),
+        ValidationTask(
             (records.FittedModel('weight = "expansion"\nmax_weight = 1000' + MODEL, (-1.0,)),)
         ),
     ],
 )
 def test_weight_above_the_maximum_is_capped(task):
-    task = resolve_task(task, DICTIONARY)
+    task = (task).resolve(DICTIONARY)
     constraints = select_constraints(["expansion"], DICTIONARY)
-    trips = create_trips(constraints, {}, list_weight_columns(task), expansion=[100, 600, 9999])
-    if isinstance(task, records.TabulationTask):
+    trips = create_trips(constraints, {}, (task).list_weight_columns(), expansion=[100, 600, 9999])
+    if isinstance(task, TabulationTask):
         maximum = task.weight.maximum
     else:
         maximum = parse_model(getattr(task, "fits", [task])[0].model_text).max_weight
@@ -196,9 +199,9 @@ def test_code_of_one_mode_leaves_the_trip_usable_for_the_others(walk, expected):
 @pytest.mark.parametrize(
     "task",
     [
-        records.FitTask('weight = "expansion"' + MODEL.replace("cost_transit", "Expansion")),
-        records.TabulationTask((), "expansion > 5", records.Weight("expansion", np.inf)),
-        records.TabulationTask(
+        FitTask('weight = "expansion"' + MODEL.replace("cost_transit", "Expansion")),
+        TabulationTask((), "expansion > 5", records.Weight("expansion", np.inf)),
+        TabulationTask(
             (records.TableDefinition("mean", records.Classification("expansion")),),
             weight=records.Weight("expansion", np.inf),
         ),
@@ -206,7 +209,7 @@ def test_code_of_one_mode_leaves_the_trip_usable_for_the_others(walk, expected):
 )
 def test_weight_that_is_also_an_attribute_is_capped_only_as_a_weight(task):
     constraints = select_constraints(["expansion"], DICTIONARY)
-    trips = create_trips(constraints, {}, list_weight_columns(task), expansion=[100, 600])
+    trips = create_trips(constraints, {}, (task).list_weight_columns(), expansion=[100, 600])
     trips = select_columns(trips, ["Expansion"])
     assert compute_trip_weights(trips, "expansion", 500).tolist() == [100, 500]
     np.testing.assert_array_equal(evaluate_text("expansion", trips), [100, np.nan])
@@ -214,8 +217,8 @@ def test_weight_that_is_also_an_attribute_is_capped_only_as_a_weight(task):
 
 @pytest.mark.parametrize("text", ["!= '1971-05-05'", "> 42249600", "== '1970-01-01T08:15:00'"])
 def test_date_near_1970_is_accepted(text):
-    task = records.TabulationTask((), filter=f"departure {text}")
-    assert resolve_task(task, DICTIONARY) == task
+    task = TabulationTask((), filter=f"departure {text}")
+    assert (task).resolve(DICTIONARY) == task
 
 
 @pytest.mark.parametrize(
@@ -224,9 +227,7 @@ def test_date_near_1970_is_accepted(text):
 )
 def test_fixed_parameter_in_real_units_is_no_redundancy(term, value):
     text = MODEL.replace("b * cost_transit", f"b * {term}") + f"parameters.k.fixed = {value}"
-    assert parse_model(
-        resolve_task(records.FitTask(text), DICTIONARY).model_text
-    ).parameter_names == ("b",)
+    assert parse_model((FitTask(text)).resolve(DICTIONARY).model_text).parameter_names == ("b",)
 
 
 def test_weight_that_is_stored_as_text_is_capped():

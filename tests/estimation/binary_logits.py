@@ -5,9 +5,9 @@ import functools
 import numpy as np
 
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 
 RESIDENT_COUNT, TRIP_COUNT = 6000, 6
 LOGIT_TRUTH = {"asc": 0.3, "b_time": -0.8, "b_cost": -0.5}

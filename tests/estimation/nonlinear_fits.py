@@ -4,7 +4,7 @@ import numpy as np
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.nonlinear_models import compute_intervals, compute_z_scores
-from choiceledger.queries.records import FitTask
+from choiceledger.estimation.task import FitTask
 
 
 def run_fit_on_copies(case, seed, diary_length, copy_count, epsilon=1.0, ranges=(), **tables):

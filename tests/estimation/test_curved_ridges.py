@@ -6,7 +6,7 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.accuracy.nonlinear_models import compute_intervals
 from benchmarks.cases.nonlinear_models import UNMATCHED_CASES, NonlinearCase
-from choiceledger.queries.records import FitTask
+from choiceledger.estimation.task import FitTask
 from tests.estimation.nonlinear_fits import assert_no_wrong_parameter, run_fit_on_copies
 
 

@@ -9,9 +9,9 @@ from benchmarks.accuracy.harness import run_job
 from benchmarks.accuracy.nonlinear_models import compute_intervals
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import FORMS, NonlinearCase, Units, create_case
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 
 LARGE_UNITS = Units(minute=60, dollar=4000)
 COST_TERM = "b_cost * cost_{0}"

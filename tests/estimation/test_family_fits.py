@@ -10,8 +10,9 @@ from benchmarks.accuracy.nonlinear_models import compute_intervals
 from benchmarks.cases.families import FAMILIES
 from choiceledger.estimation.inference.correlations import add_correlation_table
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import Estimate, FitTask
+from choiceledger.queries.records import Estimate
 from choiceledger.tasks.registry import describe_task
 
 

@@ -10,9 +10,9 @@ from benchmarks.cases.populations import CASES
 from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.estimation.measurement.matrices import unpack_triangle
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 from choiceledger.simulation.synthetic.populations import generate_population
 from choiceledger.tasks.registry import forecast_precision
 from tests.estimation.binary_logits import (

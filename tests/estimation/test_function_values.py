@@ -12,9 +12,10 @@ from choiceledger.estimation.measurement.resident_statistics import (
 )
 from choiceledger.estimation.measurement.stencils import create_stencils
 from choiceledger.estimation.search import optimizer
+from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood.interface import LogLikelihoods
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import CANDIDATE_COUNT, FitTask
+from choiceledger.queries.records import CANDIDATE_COUNT
 from choiceledger.tasks.fit import handler as fitting
 from tests.estimation.binary_logits import (
     LOGIT_TASK,

@@ -8,7 +8,7 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import NonlinearCase
 from choiceledger.estimation import planner
-from choiceledger.queries.records import FitTask
+from choiceledger.estimation.task import FitTask
 
 CASE = NonlinearCase(
     {"b_cost": -0.4, "b_time": -0.06, "b_distance": -0.8, "asc_bike": 1.5},

@@ -5,8 +5,8 @@ import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.nonlinear_models import MODES, NonlinearCase
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import FitTask
 
 
 class ScaledCase(NonlinearCase):

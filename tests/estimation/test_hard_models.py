@@ -9,9 +9,9 @@ from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from benchmarks.cases.random_models import generate_case
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 from tests.estimation.binary_logits import (
     LOGIT_TASK,
     LOGIT_TRUTH,

@@ -11,8 +11,8 @@ from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
 from choiceledger.estimation.inference import estimate as inference
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import FitTask
 from choiceledger.simulation.synthetic.populations import generate_population
 from tests.estimation.binary_logits import (
     LOGIT_TASK,

@@ -6,8 +6,8 @@ import pytest
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.nonlinear_models import NonlinearCase
 from choiceledger.estimation.measurement.resident_statistics import ResidentStatistics
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import FitTask
 from tests.estimation.binary_logits import create_logit_text, generate_binary_diaries
 
 LINEAR_TRUTH = {"b_cost": -0.4, "b_time": -0.08}

@@ -9,10 +9,11 @@ from benchmarks.cases.populations import CASES
 from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.search import optimizer
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.queries.records import JobContext
 from choiceledger.tasks.registry import forecast_precision
 
 DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20

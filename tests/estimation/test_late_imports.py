@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import FitTask
 from tests.estimation.test_population_changes import MODEL_TEXT, RESIDENT_COUNT, compute_z_scores
 
 DISTRICT_TEXT = MODEL_TEXT.replace("* time", "* time + b_district * district").replace(

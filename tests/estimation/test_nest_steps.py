@@ -5,8 +5,8 @@ import pytest
 from scipy.special import logsumexp
 
 from benchmarks.accuracy.harness import run_job
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import FitTask
 
 MODEL_TEXT = """
 choice = "choice"

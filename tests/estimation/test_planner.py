@@ -10,10 +10,11 @@ import pytest
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from benchmarks.cases.populations import CASES
 from choiceledger.estimation.measurement.statistics import decode_statistic
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import ModelError
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.blocks import decode_blocks
-from choiceledger.queries.records import CANDIDATE_COUNT, FitTask, JobContext, StepResult
+from choiceledger.queries.records import CANDIDATE_COUNT, JobContext, StepResult
 from choiceledger.simulation.synthetic.populations import generate_population
 from choiceledger.tasks.registry import create_planner, describe_task, forecast_precision
 from choiceledger.tasks.resident_vectors import create_vector_source

@@ -7,17 +7,13 @@ import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.node_weights import calibrate_weights, measure_imbalance
-from choiceledger.queries.records import (
-    Classification,
-    FitTask,
-    NodeImbalance,
-    ScreeningTask,
-    TableDefinition,
-    TabulationTask,
-)
+from choiceledger.queries.records import Classification, NodeImbalance, TableDefinition
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from tests.tasks.support import covers_all_residents, create_fit
 
 MODEL_TEXT = """choice = "choice"

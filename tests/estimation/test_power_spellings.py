@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import NonlinearCase
-from choiceledger.queries.records import FitTask
+from choiceledger.estimation.task import FitTask
 
 
 def create_time_case(term, b_time, power):

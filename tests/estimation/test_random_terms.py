@@ -5,8 +5,9 @@ import contextlib
 import numpy as np
 import pytest
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import FitTask, JobContext, StepResult
+from choiceledger.queries.records import JobContext, StepResult
 from choiceledger.tasks.registry import create_planner, describe_task
 
 NAMES = "a", "b", "c"

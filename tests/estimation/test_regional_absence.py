@@ -5,18 +5,13 @@ import pytest
 
 from benchmarks.accuracy.harness import run_job
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import (
-    Classification,
-    FitTask,
-    ScreeningTask,
-    TableDefinition,
-    TabulationTask,
-    Weight,
-)
+from choiceledger.queries.records import Classification, TableDefinition, Weight
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from tests.estimation.test_population_changes import (
     MODEL_TEXT,
     RESIDENT_COUNT,
@@ -41,7 +36,7 @@ def fit_with_terms(terms, create_nodes, dictionary=None):
     diaries.columns["zone"] *= 1 - diaries.columns["district"]
     diaries.columns["ward"] = np.arange(diaries.trip_count) // (3000.0 * TRIP_COUNT)
     diaries.columns["age"] = np.random.default_rng(1).normal(5, 1, diaries.trip_count)
-    task = resolve_task(FitTask(text), dictionary)
+    task = (FitTask(text)).resolve(dictionary)
     result = run_job(task, create_nodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
     return result.all_resident_errors, compute_z_scores(result, text, diaries)
 

@@ -3,9 +3,9 @@
 import numpy as np
 
 from benchmarks.accuracy.harness import run_job
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 
 RESIDENT_COUNT, DIARY_LENGTH = 20_000, 3
 RANGES = {"time": (10, 50), "cost": (0.5, 5), "wait": (1, 15), "z": (1, 15)}

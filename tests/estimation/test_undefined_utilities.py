@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import FitTask
 
 MODEL = """
 choice = "choice"

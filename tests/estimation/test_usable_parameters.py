@@ -14,9 +14,9 @@ from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.measurement.resident_statistics import ResidentStatistics
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.search.newton import solve_newton_step
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
 from tests.estimation.binary_logits import create_logit_text, generate_binary_diaries
 from tests.estimation.nonlinear_fits import assert_no_wrong_parameter
 

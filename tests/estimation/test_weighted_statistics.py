@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import FitTask
 from tests.estimation.test_log_likelihood_totals import sum_capped_rows
 from tests.estimation.test_population_changes import MODEL_TEXT
 

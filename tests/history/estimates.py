@@ -84,7 +84,7 @@ def compute_pooled_estimates(history: History, replay: Replay, job_id: str) -> d
 
 def _is_converged_fit(job: Job) -> bool:
     return (
-        job.entry.payload.task["type"] == "fit"
+        job.entry.payload.task[0] == "fit"
         and job.state == "finished"
         and job.steps[-1].entry.payload.estimate.get("converged", False)
     )

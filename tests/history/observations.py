@@ -239,7 +239,7 @@ def _describe_step(job: Job, step_number: int) -> dict[str, Any] | None:
             for name, *fields in zip(
                 names, step.parameters, errors, intervals, variances, strict=True
             )
-            if job.entry.payload.task["type"] == "fit"
+            if job.entry.payload.task[0] == "fit"
         },
     }
 

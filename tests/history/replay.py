@@ -522,7 +522,7 @@ class Replay:
         plan = opened.plan
         candidate_count = len(plan["candidates"]) // (4 * plan["parameter_count"] or 1)
         self._require(
-            job.entry.payload.task["type"] != "fit" or candidate_count == _CANDIDATE_COUNT,
+            job.entry.payload.task[0] != "fit" or candidate_count == _CANDIDATE_COUNT,
             "P2.candidates",
             f"step {opened.step} of a fit has {candidate_count=}",
         )

@@ -2,10 +2,11 @@ import numpy as np
 import pytest
 
 from choiceledger.client.reporting.tables import format_plan
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.residents.funding import CohortForecast
 from choiceledger.operator.http.documents.job_plans import add_forecast, create_plan
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.queries.records import JobContext
 from tests.client.documents import create_model_text
 
 

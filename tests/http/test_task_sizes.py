@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from choiceledger.dictionary.tasks import check_task_size
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.checks import redundancy
 from choiceledger.model.checks.identification import expand_expression
 from choiceledger.model.errors import ModelError
@@ -20,6 +21,7 @@ from choiceledger.operator.http.limits.admission import RequestClass
 from choiceledger.operator.http.routes.request_routes import withdraw_request
 from choiceledger.operator.http.server import collect_routes
 from choiceledger.queries import records
+from choiceledger.tasks.predict.record import PredictionTask
 
 SERVICE = mock.Mock()
 PARAMETER_SUM = "+".join(f"p{index}*y{index}" for index in range(128))
@@ -56,7 +58,7 @@ LARGEST_LINEAR_MODEL = create_model(
 )
 def test_short_text_with_a_large_expansion_is_refused(utility, message):
     with pytest.raises(ModelError, match=message):
-        check_task_size(records.FitTask(create_model([utility, "0"]), None, "surrogate"))
+        check_task_size(FitTask(create_model([utility, "0"]), None, "surrogate"))
 
 
 def test_model_on_a_ledger_is_read_whatever_its_size():
@@ -68,12 +70,12 @@ def test_model_on_a_ledger_is_read_whatever_its_size():
 
 def test_largest_ordinary_models_are_accepted_and_scenarios_multiply_them():
     for text in (LARGEST_LINEAR_MODEL, create_model([f"p0*({PARAMETER_SUM[6:]}+cost)", "0"])):
-        check_task_size(records.FitTask(text, None, "surrogate"))
+        check_task_size(FitTask(text, None, "surrogate"))
     fits = (records.FittedModel(LARGEST_LINEAR_MODEL, (0.0,) * 128),)
     scenarios = [(str(index), {"x0_0": "2 * x0_0"}) for index in range(16)]
-    check_task_size(records.PredictionTask(fits, {}, dict(scenarios[:8])))
+    check_task_size(PredictionTask(fits, {}, dict(scenarios[:8])))
     with pytest.raises(ModelError, match="fewer scenarios"):
-        check_task_size(records.PredictionTask(fits, {}, dict(scenarios)))
+        check_task_size(PredictionTask(fits, {}, dict(scenarios)))
 
 
 def test_many_factors_are_not_copied_into_every_summand():

@@ -8,6 +8,7 @@ import numpy as np
 
 from benchmarks.cases.ledger_sums import create_masked_sum, create_released_sums
 from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Member, Membership, create_entry
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import (
     compute_session_digest,
@@ -15,7 +16,8 @@ from choiceledger.ledger.cohorts import (
 )
 from choiceledger.ledger.snapshot import decode_snapshot, encode_snapshot
 from choiceledger.ledger.state import LedgerState
-from choiceledger.queries.records import Estimate, FitTask, Move, QueryPlan
+from choiceledger.queries.records import Estimate, Move, QueryPlan
+from choiceledger.tasks.registry import encode_task
 from choiceledger.transport.authority import create_authority, issue_certificate
 from choiceledger.transport.identity import Identity, Role
 
@@ -147,7 +149,8 @@ class Ledger:
 
     def submit_job(self, job_id="job", rho_units=60, **fields):
         submission = entries.JobSubmitted(
-            job_id, "lab", "transit", "", "planning", FitTask(""), ("b_cost",), ("cost",),
+            job_id, "lab", "transit", "", "planning", encode_task(FitTask("")),
+            ("b_cost",), ("cost",),
             epsilon=1.0, delta=1e-7, rho_units=rho_units, seed=1, time_ms=0,
         )  # fmt: skip
         return self.apply_entry(msgspec.structs.replace(submission, **fields))

@@ -23,7 +23,7 @@ def collect_struct_types(type_info, struct_types):
 def test_every_record_in_an_entry_forbids_unknown_fields():
     roots = entries.Entry, entries.NodeStatement, entries.Revocation | entries.Grant
     struct_types = collect_struct_types(msgspec.inspect.multi_type_info(roots), {})
-    assert {"ResultRow", "Weight", "Rule"} <= struct_types.keys()
+    assert {"ResultRow", "StoredTask", "Rule"} <= struct_types.keys()
     assert [name for name, each in struct_types.items() if not each.forbid_unknown_fields] == []
 
 

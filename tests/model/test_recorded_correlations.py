@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.http.documents.job_documents import get_model_text
-from choiceledger.queries.records import FitTask
 
 
 def read_model_text(text, format_version):

@@ -7,9 +7,8 @@ from msgspec.structs import replace
 
 from benchmarks.cases.families import FAMILIES
 from choiceledger.dictionary.files import create_dictionary
-from choiceledger.dictionary.tasks import resolve_task
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import ModelError, parse_model
-from choiceledger.queries.records import FitTask
 
 DICTIONARY = create_dictionary(
     {
@@ -53,7 +52,7 @@ def create_task(bus="0", rail="0", available="1", theta=None):
 )
 def test_unidentified_model_is_refused_but_remains_readable(task, name):
     with pytest.raises(ModelError, match=f"not identified by any data: .*{name}"):
-        resolve_task(task, DICTIONARY)
+        (task).resolve(DICTIONARY)
     assert name in parse_model(task.model_text).parameter_names
 
 
@@ -75,13 +74,13 @@ def test_unidentified_model_is_refused_but_remains_readable(task, name):
     ],
 )
 def test_identified_model_is_accepted(task):
-    assert resolve_task(task, DICTIONARY).model_text == task.model_text
+    assert (task).resolve(DICTIONARY).model_text == task.model_text
 
 
 @pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)
 def test_every_family_is_accepted(family):
     task = FitTask(family.model_text)
-    assert replace(resolve_task(task, None), can_omit_trips=False) == task
+    assert replace((task).resolve(None), can_omit_trips=False) == task
 
 
 @pytest.mark.parametrize(
@@ -97,4 +96,4 @@ def test_no_service_code_needs_the_count_only_if_it_can_drop_a_trip(walk_utility
     alternatives.bus.utility = "b * time_bus"
     """
     dictionary = create_dictionary({"modes": modes, "columns": columns})
-    assert resolve_task(FitTask(text), dictionary).can_omit_trips == expected
+    assert (FitTask(text)).resolve(dictionary).can_omit_trips == expected

@@ -3,6 +3,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood import uses_tuned_kernel
 from choiceledger.likelihood.generic.evaluator import GenericLikelihood
 from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
@@ -16,7 +17,9 @@ from choiceledger.node.scoring.known_answers import (
     check_known_answers,
     sum_clipped_values,
 )
-from choiceledger.queries.records import FitTask, FittedModel, TabulationTask, ValidationTask
+from choiceledger.queries.records import FittedModel
+from choiceledger.tasks.tabulate.record import TabulationTask
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.node import known_answer_oracle as oracle
 
 

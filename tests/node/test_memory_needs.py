@@ -12,15 +12,18 @@ import pytest
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from benchmarks.cases.populations import CASES
 from choiceledger.base.bounded_memory import count_as_bounded_memory
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
 from choiceledger.node.host import MemorySizes
 from choiceledger.node.scoring import memory, padding
 from choiceledger.node.scoring.capacity import MAX_DIARY_TRIP_COUNT, MINIMUM_TRIP_CAPACITY
 from choiceledger.node.scoring.memory import MemoryBudget, MemoryLimitError
 from choiceledger.node.scoring.padding import PaddedSource, PaddingContext, sum_vectors
-from choiceledger.queries import records
 from choiceledger.simulation.synthetic.populations import generate_node
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.resident_vectors import create_vector_source, warm_up
+from choiceledger.tasks.screen.record import ScreeningTask
 from tests.node.test_padding import create_diaries, create_plan
 from tests.node.test_side_channels import count_trips
 from tests.tasks.support import create_fit
@@ -46,10 +49,10 @@ alternatives.bike.utility = "0"
 alternatives.walk.utility = "0"
 """
 TASKS = {
-    "fit": records.FitTask(SPEC.model_text, 4),
-    "newton": records.FitTask(SPEC.model_text, 4, "newton"),
-    "nonlinear": records.FitTask(NONLINEAR_TEXT, 4),
-    "appraisal": records.PredictionTask(
+    "fit": FitTask(SPEC.model_text, 4),
+    "newton": FitTask(SPEC.model_text, 4, "newton"),
+    "nonlinear": FitTask(NONLINEAR_TEXT, 4),
+    "appraisal": PredictionTask(
         (FIT,),
         {},
         {f"toll_{cost}": {"cost_drive": f"cost_drive + {cost}"} for cost in range(1, 17)},
@@ -58,8 +61,8 @@ TASKS = {
         distance="distance_km",
         column_ranges=RANGES,
     ),
-    "elasticities": records.ElasticityTask((FIT,), COLUMNS, column_ranges=RANGES),
-    "screen": records.ScreeningTask(
+    "elasticities": ElasticityTask((FIT,), COLUMNS, column_ranges=RANGES),
+    "screen": ScreeningTask(
         (FIT,), {f"b_log_{name}": {name.split("_")[1]: f"log(1 + {name})"} for name in COLUMNS}
     ),
 }

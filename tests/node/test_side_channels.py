@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 from benchmarks.cases.populations import CASES
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import encode_entry
 from choiceledger.model.data.interruptions import (
     allow_interruption,
@@ -29,7 +30,6 @@ from choiceledger.node.scoring.capacity import MINIMUM_TRIP_CAPACITY
 from choiceledger.node.scoring.memory import MemoryLimitError
 from choiceledger.node.scoring.padding import PaddedSource, PaddingContext, run_padded
 from choiceledger.node.scoring.scorer import JobSummers
-from choiceledger.queries.records import FitTask
 from choiceledger.simulation.synthetic.populations import generate_node
 from choiceledger.tasks.resident_vectors import create_vector_source
 from tests.node.test_padding import SECONDS_PER_TRIP, create_diaries, create_plan

@@ -7,12 +7,14 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.importer.operations import erase_diary
 from choiceledger.ledger import entries
 from choiceledger.node.store import versions
 from choiceledger.node.store.store_file import HEADER_SIZE, StoreFile
 from choiceledger.node.store.versions import list_retained_stores
-from choiceledger.queries.records import FitTask, QueryPlan
+from choiceledger.queries.records import QueryPlan
+from choiceledger.tasks.registry import encode_task
 from choiceledger.transport.files import DirectoryLockedError, lock_directory
 from tests.node.consortium import Consortium
 from tests.node.hosts import Host
@@ -28,7 +30,19 @@ class RunningJob:
         self.first_weeks = dict(hosts.weeks)
         self.resident_id = hosts.resident_ids[self.name][0]
         submission = entries.JobSubmitted(
-            "job", "lab", "", "", "planning", FitTask(""), ("b",), ("week",), 1.0, 1e-7, 10**6, 1, 0
+            "job",
+            "lab",
+            "",
+            "",
+            "planning",
+            encode_task(FitTask("")),
+            ("b",),
+            ("week",),
+            1.0,
+            1e-7,
+            10**6,
+            1,
+            0,
         )
         plan = QueryPlan(np.zeros(1, "<f4").tobytes(), 1, (), 0.0, b"", 1, 1.0, 10**6)
         self.consortium.propose(submission)

@@ -13,6 +13,7 @@ import pytest
 from nacl.public import PrivateKey
 from scipy import stats
 
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import JobSubmitted, QueryOpened, encode_entry
 from choiceledger.node.scoring.padding import sum_vectors_with_checksum
 from choiceledger.node.scoring.scorer import Scorer, ScoringTask
@@ -21,9 +22,12 @@ from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rh
 from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.noise import sample_checked_noise, sample_noise
 from choiceledger.privacy.units import QUANTIZED_NORM, RHO_UNIT
-from choiceledger.queries.records import FitTask, QueryPlan
+from choiceledger.queries.records import QueryPlan
+from choiceledger.tasks.registry import encode_task
 
-JOB_PAYLOAD = encode_entry(JobSubmitted("job", "", "", "", "", FitTask(""), (), (), 1, 1, 1, 1, 0))
+JOB_PAYLOAD = encode_entry(
+    JobSubmitted("job", "", "", "", "", encode_task(FitTask("")), (), (), 1, 1, 1, 1, 0)
+)
 
 
 def create_worst_case_summer(job, diaries):

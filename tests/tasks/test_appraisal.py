@@ -6,7 +6,8 @@ from scipy import special, stats
 
 from benchmarks.cases.families import FAMILIES
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import FittedModel, PredictionTask
+from choiceledger.queries.records import FittedModel
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import describe_task
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation
 from tests.tasks.support import (

@@ -7,7 +7,9 @@ from scipy import optimize, special
 from benchmarks.accuracy.harness import run_job
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import CalibrationTask, FittedModel, PredictionTask
+from choiceledger.queries.records import FittedModel
+from choiceledger.tasks.calibrate.record import CalibrationTask
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import describe_task
 from tests.tasks.support import compute_rows, create_fit, index_rows, run_analysis
 

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 from scipy import special
 
-from choiceledger.queries.records import CalibrationTask, FittedModel
+from choiceledger.queries.records import FittedModel
+from choiceledger.tasks.calibrate.record import CalibrationTask
 from tests.estimation.test_population_changes import run_with_departure
 from tests.tasks.support import run_seeds
 from tests.tasks.travel import MODES, TRUE_VALUES, Travel, format_model

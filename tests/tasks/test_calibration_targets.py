@@ -6,7 +6,8 @@ from scipy import special
 
 from benchmarks.cases.winsorized_ratios import compute_winsorized_means
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import CalibrationTask, FittedModel, Weight
+from choiceledger.queries.records import FittedModel, Weight
+from choiceledger.tasks.calibrate.record import CalibrationTask
 from tests.tasks.support import get_cap, has_warning, index_rows, run_analysis, run_seeds
 from tests.tasks.travel import MODES, TRUE_VALUES, Travel, format_model
 

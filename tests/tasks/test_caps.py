@@ -10,15 +10,12 @@ import pytest
 from scipy import special
 
 from benchmarks.cases.winsorized_ratios import compute_winsorized_ratios, sum_by_resident
-from choiceledger.queries.records import (
-    ElasticityTask,
-    FittedModel,
-    PredictionTask,
-    TabulationTask,
-    ValidationTask,
-    Weight,
-)
+from choiceledger.queries.records import FittedModel, Weight
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.tasks.support import (
     FIT,
     UNRESTRICTED_FIT,

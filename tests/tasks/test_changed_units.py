@@ -7,10 +7,11 @@ import pytest
 from choiceledger.api.tasks import ValidationRequest
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import check_units
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.model.errors import ModelError
 from choiceledger.operator.http.documents.job_requests import create_task
-from choiceledger.queries.records import Estimate, FitTask
+from choiceledger.queries.records import Estimate
 from tests.ledger.harness import Ledger
 from tests.tasks.support import MODEL_TEXT
 

@@ -10,11 +10,9 @@ from benchmarks.cases.surveys import SURVEY_MODELS
 from benchmarks.cases.winsorized_ratios import sum_by_resident
 from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import (
-    ComparisonTask,
-    FittedModel,
-)
+from choiceledger.queries.records import FittedModel
 from choiceledger.tasks.compare.nesting import find_restrictions
+from choiceledger.tasks.compare.record import ComparisonTask
 from tests.tasks.support import (
     FIT,
     MODEL_TEXT,

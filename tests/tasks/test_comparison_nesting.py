@@ -5,11 +5,11 @@ import pytest
 from scipy import special
 
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import ComparisonTask, FittedModel
+from choiceledger.queries.records import FittedModel
 from choiceledger.tasks.compare.exponent_nesting import find_model_restrictions
 from choiceledger.tasks.compare.nesting import Domains
+from choiceledger.tasks.compare.record import ComparisonTask
 from tests.tasks.support import create_fit, run_analysis, run_seeds
 from tests.tasks.travel import MODES, TRUE_VALUES, Travel, format_model
 
@@ -80,7 +80,7 @@ def resolve_comparison(smaller, larger, **definition):
     columns += [ColumnDefinition("choice"), ColumnDefinition("rain", "indicator")]
     columns.append(ColumnDefinition("time_bike", minimum=0, maximum=120, **definition))
     fits = tuple(FittedModel(text, ()) for text in (smaller, larger))
-    task = resolve_task(ComparisonTask(fits), Dictionary((), tuple(columns)))
+    task = (ComparisonTask(fits)).resolve(Dictionary((), tuple(columns)))
     domains = Domains(task.column_ranges, task.column_labels, task.service_code_columns)
     return [parse_model(fit.model_text) for fit in task.fits], domains
 

@@ -8,8 +8,9 @@ import pytest
 from benchmarks.cases.families import FAMILIES
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import ComparisonTask, ScreeningTask
 from choiceledger.tasks.compare.family_nesting import find_family_restrictions
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.screen.record import ScreeningTask
 from tests.tasks.support import compute_rows, create_fit, run_analysis
 
 

@@ -9,21 +9,16 @@ from benchmarks.cases.winsorized_ratios import sum_by_resident
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.narrowing import find_narrowed_columns
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.dictionary.tasks import resolve_task
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import (
-    CalibrationTask,
-    ComparisonTask,
-    FitTask,
-    FittedModel,
-    JobStoppedError,
-    PredictionTask,
-    ScreeningTask,
-    TabulationTask,
-    Weight,
-)
+from choiceledger.queries.records import FittedModel, JobStoppedError, Weight
+from choiceledger.tasks.calibrate.record import CalibrationTask
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import describe_task
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_table
 from tests.ledger.harness import Ledger
 from tests.tasks.support import (
@@ -212,10 +207,10 @@ def test_invalid_values_that_select_residents_need_the_minimum_count(term):
     travel.columns["fee"] = np.where(travel.owners < 100, travel.columns["rain"], np.nan)
     columns = (ColumnDefinition(name, optional=name == "fee") for name in travel.columns)
     dictionary = Dictionary((), tuple(columns))
-    task = resolve_task(FitTask(format_model(["b"], walk=f"b * {term}")), dictionary)
+    task = (FitTask(format_model(["b"], walk=f"b * {term}"))).resolve(dictionary)
     with pytest.raises(JobStoppedError, match="too few residents"):
         run_analysis(task, travel.diaries, 100)
-    task = resolve_task(FitTask(format_model(["b"], walk="b * rain / 60")), dictionary)
+    task = (FitTask(format_model(["b"], walk="b * rain / 60"))).resolve(dictionary)
     assert not describe_task(task).selects_residents
 
 
@@ -276,8 +271,8 @@ def test_analyses_of_a_fit_that_omits_trips_need_the_minimum_count(definition):
     )
     for task in tasks:
         with pytest.raises(JobStoppedError, match="too few residents"):
-            run_analysis(resolve_task(task, dictionary), diaries, 100)
-    assert not describe_task(resolve_task(PredictionTask((FIT,), {}), dictionary)).selects_residents
+            run_analysis((task).resolve(dictionary), diaries, 100)
+    assert not describe_task((PredictionTask((FIT,), {})).resolve(dictionary)).selects_residents
 
 
 @pytest.mark.parametrize(
@@ -293,7 +288,7 @@ def test_narrowed_range_that_selects_residents_needs_the_minimum_count(earlier_d
     ledger.restore_from_snapshot()
 
     def resolve_prediction(fit):
-        return resolve_task(PredictionTask((fit,), {}), dictionary, ledger.state.narrowed_columns)
+        return (PredictionTask((fit,), {})).resolve(dictionary, ledger.state.narrowed_columns)
 
     assert not describe_task(resolve_prediction(FIT)).selects_residents
     fit = FittedModel(format_model(["b"], walk="b * fee"), (*TRUE_VALUES, 0))
@@ -313,7 +308,7 @@ def test_availabilities_in_separate_columns_need_the_minimum_count():
     for mode in MODES[1:]:
         travel.columns[f"can_{mode}"] = 1.0 * (travel.owners < 100)
         text = text.replace(f"{mode} = {{ code", f'{mode} = {{ available = "can_{mode}", code')
-    estimate = run_analysis(resolve_task(FitTask(text), None), travel.diaries, 100)
+    estimate = run_analysis((FitTask(text)).resolve(None), travel.diaries, 100)
     assert "clearly below the minimum of 500" in estimate.warnings[0]
     assert not any(estimate.standard_errors)
 

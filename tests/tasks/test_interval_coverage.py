@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 from scipy import special
 
-from choiceledger.queries.records import PredictionTask
+from choiceledger.tasks.predict.record import PredictionTask
 from tests.tasks.support import (
     UNRESTRICTED_FIT,
     compute_coverage,

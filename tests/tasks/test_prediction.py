@@ -8,14 +8,10 @@ from scipy import special, stats
 from benchmarks.cases.oracle import Problem, Taste
 from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.model.specification import ModelError
-from choiceledger.queries.records import (
-    ComparisonTask,
-    ElasticityTask,
-    FittedModel,
-    JobStoppedError,
-    PredictionTask,
-    Weight,
-)
+from choiceledger.queries.records import FittedModel, JobStoppedError, Weight
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import describe_task
 from tests.tasks.support import (
     FIT,

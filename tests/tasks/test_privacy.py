@@ -8,14 +8,22 @@ import pytest
 from scipy import stats
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries import records
-from choiceledger.queries.records import FitTask, JobStoppedError
+from choiceledger.queries.records import JobStoppedError
+from choiceledger.tasks.calibrate.record import CalibrationTask
 from choiceledger.tasks.common.minimum_count import FALSE_PASS_RATE, compute_count_threshold
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import describe_task
 from choiceledger.tasks.resident_vectors import create_vector_source
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.tasks.support import FIT, MODEL_TEXT, UNRESTRICTED_TEXT, create_diaries, create_fit
 
 TABLES = "count by has_car(0.5)", "share choice(0.5) by fare(1.5)", "mean fare(0, 9) by choice(0.5)"
@@ -39,8 +47,8 @@ def create_task(kind, trip_filter, model_text=MODEL_TEXT, values=FIT.values):
     )
     return {
         "fit": FitTask(text),
-        "predict": records.PredictionTask((fit,), {"fare": "log(fare)", "has_car": "fare > 1"}),
-        "appraise": records.PredictionTask(
+        "predict": PredictionTask((fit,), {"fare": "log(fare)", "has_car": "fare > 1"}),
+        "appraise": PredictionTask(
             (fit,),
             {"fare": "log(fare)"},
             {},
@@ -50,12 +58,12 @@ def create_task(kind, trip_filter, model_text=MODEL_TEXT, values=FIT.values):
             "fare",
             "1 / fare",
         ),
-        "calibrate": records.CalibrationTask((fit,), {"drive": 0.9, "bus": 0.1}),
-        "elasticities": records.ElasticityTask((fit,), ("fare",)),
-        "compare": records.ComparisonTask((fit, other)),
-        "validate": records.ValidationTask((fit,), (parse_segmentation("fare(1.5)"),)),
-        "screen": records.ScreeningTask((fit,), {"b": {"bus": "sqrt(fare)"}}),
-        "tabulate": records.TabulationTask(tuple(map(parse_table, TABLES)), trip_filter),
+        "calibrate": CalibrationTask((fit,), {"drive": 0.9, "bus": 0.1}),
+        "elasticities": ElasticityTask((fit,), ("fare",)),
+        "compare": ComparisonTask((fit, other)),
+        "validate": ValidationTask((fit,), (parse_segmentation("fare(1.5)"),)),
+        "screen": ScreeningTask((fit,), {"b": {"bus": "sqrt(fare)"}}),
+        "tabulate": TabulationTask(tuple(map(parse_table, TABLES)), trip_filter),
     }[kind]
 
 
@@ -174,12 +182,12 @@ def create_unselective_task(kind):
         create_fit(UNRESTRICTED_TEXT, k * np.array(FIT.values), 1e-3 * np.eye(2)) for k in (1, 2)
     )
     return {
-        "predict": records.PredictionTask((fit,), {}),
-        "elasticities": records.ElasticityTask((fit,), ("fare",)),
-        "compare": records.ComparisonTask((fit, other)),
-        "validate": records.ValidationTask((fit,)),
-        "screen": records.ScreeningTask((fit,), {"b": {"bus": "sqrt(fare)"}}),
-        "calibrate": records.CalibrationTask((fit,)),
+        "predict": PredictionTask((fit,), {}),
+        "elasticities": ElasticityTask((fit,), ("fare",)),
+        "compare": ComparisonTask((fit, other)),
+        "validate": ValidationTask((fit,)),
+        "screen": ScreeningTask((fit,), {"b": {"bus": "sqrt(fare)"}}),
+        "calibrate": CalibrationTask((fit,)),
     }[kind]
 
 

@@ -12,11 +12,17 @@ from scipy import special
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.models import select_constraints
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary, Mode
-from choiceledger.dictionary.tasks import list_weight_columns, resolve_task
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.queries import records
+from choiceledger.tasks.calibrate.record import CalibrationTask
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import describe_task
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.tasks.support import create_fit, index_rows, run_analysis
 
 MODES, CARS = ("drive", "bus", "walk"), ("0", "1", "2+")
@@ -129,10 +135,10 @@ class Study:
         return np.average(self.predict(trips, values), axis=0, weights=trips.weight)
 
     def run_task(self, task):
-        task = resolve_task(task, self.dictionary)
+        task = (task).resolve(self.dictionary)
         names = describe_task(task).column_names
         constraints = select_constraints(names, self.dictionary)
-        diaries = apply_constraints(self.diaries, constraints, list_weight_columns(task))
+        diaries = apply_constraints(self.diaries, constraints, (task).list_weight_columns())
         return run_analysis(task, diaries)
 
     def assert_values(self, task, expected, **tolerances):
@@ -163,7 +169,7 @@ def test_tabulation(study):
     is_withheld = young.owner.nunique() < 500
     fares = trips[(trips.cars == "2+") & trips.fare.notna()]
     study.assert_values(
-        records.TabulationTask(tuple(map(parse_table, tables)), study.filter, weight),
+        TabulationTask(tuple(map(parse_table, tables)), study.filter, weight),
         {
             "trips": trips.weight.sum(),
             "residents": trips.groupby("owner").weight.mean().sum(),
@@ -179,7 +185,7 @@ def test_tabulation(study):
 def test_calibration_and_prediction(study):
     targets, trips = study.generator.dirichlet([40, 20, 30]), study.trips
     fit = study.create_fit(study.values)
-    task = records.CalibrationTask((fit,), name_modes("{}", targets))
+    task = CalibrationTask((fit,), name_modes("{}", targets))
     values = study.run_task(task).parameters
     assert study.compute_shares(trips, values) == pytest.approx(targets, abs=1e-3)
     changes, apply_changes = SCENARIOS[study.generator.integers(len(SCENARIOS))]
@@ -189,7 +195,7 @@ def test_calibration_and_prediction(study):
     surpluses = np.log(before[:, 0] / after[:, 0]) / -values[2]
     revenues = after[:, 1] * changed.fare.fillna(0) - before[:, 1] * trips.fare.fillna(0)
     study.assert_values(
-        records.PredictionTask(
+        PredictionTask(
             (study.create_fit(values),),
             changes,
             segmentations=(parse_segmentation("cars"),),
@@ -210,11 +216,11 @@ def test_elasticities_and_validation(study):
     shares = study.compute_shares(trips, study.values)
     changed = study.compute_shares(trips.assign(fare=trips.fare * 1.00001), study.values)
     study.assert_values(
-        records.ElasticityTask((fit,), ("fare",)),
+        ElasticityTask((fit,), ("fare",)),
         name_modes("elasticity.{}.fare", 1e5 * (changed / shares - 1)),
     )
     study.assert_values(
-        records.ValidationTask((fit,)),
+        ValidationTask((fit,)),
         name_modes("difference.{}", compute_observed_shares(trips) - shares),
     )
 
@@ -225,7 +231,7 @@ def test_comparison(study):
         np.log(study.predict(trips, values)[np.arange(len(trips)), trips.choice])
         for values in (study.values, others)
     )
-    task = records.ComparisonTask((study.create_fit(study.values), study.create_fit(others)))
+    task = ComparisonTask((study.create_fit(study.values), study.create_fit(others)))
     value, _ = study.run_task(task).statistics["log_likelihood_difference"]
     expected = trips.weight @ (second - first) / trips.weight.mean()
     assert value == pytest.approx(expected, rel=2e-3, abs=0.05)
@@ -244,5 +250,5 @@ def test_screening(study):
     information = np.einsum("atj,btj,tj,t->ab", scores, scores, probabilities, trips.weight)
     inverse = np.linalg.inv(information)
     expected = inverse[-1] @ scores[:, np.arange(len(trips)), trips.choice] @ trips.weight
-    task = records.ScreeningTask((study.create_fit(study.values),), {"b": {"walk": "age"}})
+    task = ScreeningTask((study.create_fit(study.values),), {"b": {"walk": "age"}})
     study.assert_values(task, {"b": expected}, abs=0.05 * np.sqrt(inverse[-1, -1]))

@@ -7,15 +7,11 @@ import pytest
 from scipy import special
 
 from choiceledger.operator.http.documents import job_requests
-from choiceledger.queries.records import (
-    CalibrationTask,
-    ComparisonTask,
-    Estimate,
-    FittedModel,
-    ValidationTask,
-    Weight,
-)
+from choiceledger.queries.records import Estimate, FittedModel, Weight
+from choiceledger.tasks.calibrate.record import CalibrationTask
+from choiceledger.tasks.compare.record import ComparisonTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.tasks.support import create_fit, index_rows, run_analysis, run_seeds
 from tests.tasks.travel import TRUE_VALUES, Travel, format_model
 

@@ -5,8 +5,8 @@ import pytest
 
 from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import ScreeningTask
 from choiceledger.tasks.registry import describe_task
+from choiceledger.tasks.screen.record import ScreeningTask
 from tests.tasks.support import compute_rows, create_fit
 
 TERMS = {f"b_{name}": {"1": name} for name in ("rain", "cost", "age", "owner", "log_time")}

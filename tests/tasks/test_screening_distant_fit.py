@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes
-from choiceledger.queries.records import ScreeningTask
 from choiceledger.tasks.common import norms
 from choiceledger.tasks.screen import base_scores, score_tests
 from choiceledger.tasks.screen.base_scores import NORM_BLOCK_NAME, SCORE_BLOCK_NAME, read_base_score
+from choiceledger.tasks.screen.record import ScreeningTask
 from tests.tasks.support import compute_rows, create_fit, run_analysis
 from tests.tasks.travel import Travel, format_model
 

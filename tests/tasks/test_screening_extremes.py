@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes
-from choiceledger.queries.records import ScreeningTask
+from choiceledger.tasks.screen.record import ScreeningTask
 from tests.tasks.support import compute_rows, create_fit, index_rows, run_seeds
 from tests.tasks.travel import Travel, format_model
 

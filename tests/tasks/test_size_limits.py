@@ -10,17 +10,14 @@ from benchmarks.accuracy.harness import run_job
 from choiceledger.ledger.entries import MAX_ENTRY_BYTES
 from choiceledger.model.errors import ModelError
 from choiceledger.queries.blocks import count_words
-from choiceledger.queries.records import (
-    MAX_WORD_COUNT,
-    FittedModel,
-    PredictionTask,
-    TabulationTask,
-    ValidationTask,
-)
+from choiceledger.queries.records import MAX_WORD_COUNT, FittedModel
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import create_scale_blocks
 from choiceledger.tasks.registry import describe_task
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.tasks.support import (
     FIT,
     MODEL_TEXT,

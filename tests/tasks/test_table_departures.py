@@ -5,7 +5,7 @@ import functools
 import numpy as np
 import pytest
 
-from choiceledger.queries.records import TabulationTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_table
 from tests.estimation.test_population_changes import run_with_departure
 from tests.tasks.support import create_diaries, index_rows

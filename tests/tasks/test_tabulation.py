@@ -8,18 +8,13 @@ from scipy import special
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import (
-    Classification,
-    TableDefinition,
-    TabulationTask,
-    ValidationTask,
-    Weight,
-)
+from choiceledger.queries.records import Classification, TableDefinition, Weight
 from choiceledger.tasks.registry import describe_task
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.tasks.support import (
     compute_coverage,
     compute_rows,
@@ -48,7 +43,7 @@ DICTIONARY = Dictionary(
 def create_task(*texts, trip_filter=None, weight=None):
     weight = weight and Weight(weight, np.inf)
     task = TabulationTask(tuple(map(parse_table, texts)), trip_filter, weight)
-    return resolve_task(task, DICTIONARY)
+    return (task).resolve(DICTIONARY)
 
 
 def create_survey(resident_count, seed=0):
@@ -215,7 +210,7 @@ def test_validation_shows_an_omitted_term_in_its_segment():
     values, covariance = fit_logit(generate_panel(3000, 1), ["time"])
     fit = create_fit(format_model_text(["time"]), values, covariance)
     task = ValidationTask((fit,), (parse_segmentation("rain"), parse_segmentation("purpose")))
-    rows = compute_rows(resolve_task(task, DICTIONARY), diaries)
+    rows = compute_rows((task).resolve(DICTIONARY), diaries)
     trips = trips.query("rain == 1").assign(weight=1)
     trips["predicted"] = special.expit(values[0] + values[1] * trips.time)
     trips["observed"], trips["difference"] = trips.choice, trips.choice - trips.predicted

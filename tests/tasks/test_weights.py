@@ -6,13 +6,17 @@ from scipy import special
 
 from benchmarks.accuracy.harness import run_job
 from choiceledger.dictionary.files import create_dictionary
-from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import ModelError, parse_model
-from choiceledger.queries import records
-from choiceledger.queries.records import JobStoppedError, TabulationTask, Weight
+from choiceledger.queries.records import JobStoppedError, Weight
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.predict.record import PredictionTask
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 from tests.tasks.support import (
     FIT,
     MODEL_TEXT,
@@ -48,8 +52,8 @@ def test_sums_over_trips_use_each_trips_weight():
     diaries = create_weighted_diaries(700)
     weights, fares, choices = (diaries.columns[name] for name in ("weight", "fare", "choice"))
     rows = compute_rows(TabulationTask(TABLES, weight=WEIGHT), diaries)
-    rows |= compute_rows(records.ValidationTask((FIT,), weight=WEIGHT), diaries)
-    rows |= compute_rows(records.PredictionTask((FIT,), {}, weight=WEIGHT), diaries)
+    rows |= compute_rows(ValidationTask((FIT,), weight=WEIGHT), diaries)
+    rows |= compute_rows(PredictionTask((FIT,), {}, weight=WEIGHT), diaries)
     assert rows["trips"].value == pytest.approx(weights.sum(), rel=1e-3)
     for name, values in {
         "share.choice.0.5 or more": choices,
@@ -87,7 +91,7 @@ def test_fit_uses_each_trips_weight(varying_count):
     is_doubled = (diaries.columns["choice"] == 1) & (diaries.columns["row"] < varying_count)
     diaries.columns["weight"] = 1.0 + is_doubled
     expected = fit_pooled(parse_model(MODEL_TEXT), repeat_trips(diaries))
-    result = run_job(records.FitTask(WEIGHTED_TEXT), diaries, 1e6, 0, offline_fraction=0)
+    result = run_job(FitTask(WEIGHTED_TEXT), diaries, 1e6, 0, offline_fraction=0)
     assert result.estimate.converged
     assert (abs(result.parameters - expected.estimates) < 0.03 * expected.standard_errors).all()
     assert result.standard_errors == pytest.approx(expected.standard_errors, rel=0.05)
@@ -101,10 +105,8 @@ def test_comparison_and_screening_use_each_trips_weight():
     results = []
     for text, sample in (WEIGHTED_TEXT, diaries), (MODEL_TEXT, repeat_trips(diaries)):
         fits = tuple(create_fit(text, (1, k), 1e-3 * np.eye(2)) for k in (-1, -0.5))
-        statistics = run_analysis(records.ComparisonTask(fits), sample).statistics
-        term = compute_rows(records.ScreeningTask(fits[1:], {"b": {"bus": "sqrt(fare)"}}), sample)[
-            "b"
-        ]
+        statistics = run_analysis(ComparisonTask(fits), sample).statistics
+        term = compute_rows(ScreeningTask(fits[1:], {"b": {"bus": "sqrt(fare)"}}), sample)["b"]
         results.append(
             [statistics["log_likelihood_difference"][0], term.value, term.standard_error]
         )
@@ -115,16 +117,16 @@ def test_comparison_and_screening_use_each_trips_weight():
 @pytest.mark.parametrize(
     "task",
     [
-        records.FitTask(MIXED_FIT.model_text),
-        records.FitTask(WEIGHTED_TEXT, proposer="newton"),
-        records.ComparisonTask((WEIGHTED_FIT, MIXED_FIT)),
-        records.ScreeningTask((MIXED_FIT,), {"b": {"bus": "sqrt(fare)"}}),
+        FitTask(MIXED_FIT.model_text),
+        FitTask(WEIGHTED_TEXT, proposer="newton"),
+        ComparisonTask((WEIGHTED_FIT, MIXED_FIT)),
+        ScreeningTask((MIXED_FIT,), {"b": {"bus": "sqrt(fare)"}}),
     ],
 )
 def test_likelihood_of_whole_diaries_needs_a_weight_declared_per_resident(task):
     columns = {name: {} for name in ("choice", "fare", "has_car", "weight")}
     for dictionary in None, create_dictionary({"columns": columns}):
         with pytest.raises(ModelError, match=r"needs one weight per resident.*per_resident = true"):
-            resolve_task(task, dictionary)
-        resolve_task(records.FitTask(WEIGHTED_TEXT), dictionary)
-    resolve_task(task, create_dictionary({"columns": columns | {"weight": {"per_resident": True}}}))
+            (task).resolve(dictionary)
+        (FitTask(WEIGHTED_TEXT)).resolve(dictionary)
+    (task).resolve(create_dictionary({"columns": columns | {"weight": {"per_resident": True}}}))

@@ -35,11 +35,12 @@ from choiceledger.estimation.search.optimizer import search_optimum
 from choiceledger.estimation.search.plain_annealing import run_plain_annealing
 from choiceledger.estimation.search.scaling import measure_scales
 from choiceledger.estimation.session import FitSession, Procedure
+from choiceledger.estimation.task import FitTask
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.minimum import SHORTFALL_REASON
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import Estimate, FitTask, JobContext, QueryPlan, StepResult
+from choiceledger.queries.records import Estimate, JobContext, QueryPlan, StepResult
 
 logger = logging.getLogger(__name__)
 

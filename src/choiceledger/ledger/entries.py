@@ -21,9 +21,10 @@ from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
 from choiceledger.queries.records import (
     MAX_QUERIES_IN_FLIGHT,
     Estimate,
+    InlineTask,
     NodeImbalance,
     QueryPlan,
-    Task,
+    StoredTask,
 )
 
 FORMAT_VERSION = 5
@@ -434,7 +435,7 @@ class JobSubmitted(_Record, frozen=True):
     institution: str
     name: str
     purpose: str
-    task: Task
+    task: StoredTask | InlineTask
     parameter_names: tuple[str, ...]
     column_names: tuple[str, ...]
     epsilon: float

@@ -17,7 +17,6 @@ import numpy as np
 
 from choiceledger.base.runtime import read_monotonic_ms, run_periodically
 from choiceledger.dictionary.constraints import apply_constraints
-from choiceledger.dictionary.tasks import list_weight_columns
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import JobSubmitted
 from choiceledger.model.data.diaries import Diaries
@@ -46,6 +45,7 @@ from choiceledger.node.store.versions import RetainedVersions, erase_retained_di
 from choiceledger.node.worker import ScoringWorker
 from choiceledger.privacy.noise import sample_checked_noise
 from choiceledger.protocol.messages import NodeQuery, NodeToRelay, RelayToNode, encode_message
+from choiceledger.tasks.registry import decode_task
 from choiceledger.tasks.resident_vectors import VectorSource, create_vector_source
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import DirectoryLockedError, lock_directory, write_file_atomically
@@ -344,7 +344,7 @@ class _NodeDriver:
     def _create_summer(
         self, job: JobSubmitted, diaries: Diaries, shard_count: int = 1
     ) -> SliceAccumulator:
-        check_known_answers(job.task)
+        check_known_answers(decode_task(job.task))
         create_source = functools.partial(_create_source, job)
         trip_capacity, context = self._compute_capacity(diaries), self._padding_context
         work = msgspec.msgpack.encode((job.task, job.constraints, list(diaries.columns)))
@@ -360,8 +360,9 @@ class _NodeDriver:
 
 
 def _create_source(job: JobSubmitted, diaries: Diaries) -> VectorSource:
-    constrained = apply_constraints(diaries, job.constraints, list_weight_columns(job.task))
-    return create_vector_source(job.task, constrained, np.random.default_rng())
+    task = decode_task(job.task)
+    constrained = apply_constraints(diaries, job.constraints, task.list_weight_columns())
+    return create_vector_source(task, constrained, np.random.default_rng())
 
 
 def _derive_capacity_dither(credentials: Credentials) -> float:

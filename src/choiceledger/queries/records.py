@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Annotated, Literal, Protocol
+from typing import Annotated, Any, Literal, Protocol, TypeAlias
 
 import msgspec
 import numpy as np
@@ -20,6 +20,23 @@ class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """An operator must not ignore a field that a later release has added."""
 
 
+class StoredTask(_Record, frozen=True, array_like=True):
+    """A task as the ledger holds it. Only `tasks.registry` reads content, so a new kind of task or
+    a new field needs no new ledger format."""
+
+    kind: str
+    version: int
+    content: bytes
+
+
+# Ledger formats 1 to 4 hold a task's fields in the entry itself, with its kind under "type".
+InlineTask: TypeAlias = dict[str, Any]
+
+
+def get_task_kind(task: StoredTask | InlineTask) -> str:
+    return task.kind if isinstance(task, StoredTask) else str(task.get("type"))
+
+
 class ColumnRange(_Record, frozen=True, omit_defaults=True):
     """What the data dictionary says of a column's values. None leaves a side open."""
 
@@ -27,29 +44,6 @@ class ColumnRange(_Record, frozen=True, omit_defaults=True):
     maximum: float | None = None
     median_range: tuple[float, float] | None = None
     is_integer: bool = False
-
-
-class FitTask(_Record, frozen=True, tag="fit", omit_defaults=True):
-    """Estimate a model.
-
-    Attributes:
-        model_text: the model file.
-        iteration_count: an exact number of steps, or None to let the schedule decide.
-        start_values: estimates of an earlier job by parameter name, for a warm start.
-        start_covariance: that job's `Estimate.covariance`, in the order of start_values.
-        can_omit_trips: whether missing or undefined values may select residents, as a filter does.
-        continuous_columns: the case-folded columns that the dictionary shows to be no indicators.
-        column_ranges: by `compute_name_key` of a name, if the model has a nonlinear term.
-    """
-
-    model_text: str
-    iteration_count: int | None = None
-    proposer: Literal["surrogate", "newton", "plain"] = "surrogate"
-    start_values: dict[str, float] = {}
-    start_covariance: bytes = b""
-    can_omit_trips: bool = False
-    continuous_columns: tuple[str, ...] = ()
-    column_ranges: dict[str, ColumnRange] = {}
 
 
 class FittedModel(_Record, frozen=True):
@@ -104,93 +98,6 @@ class TableDefinition(_Record, frozen=True, omit_defaults=True):
     variable: Classification | None = None
     segmentation: tuple[Classification, ...] = ()
     is_partial: bool = False
-
-
-class PredictionTask(_Record, frozen=True, tag="predict"):
-    """Predict shares as recorded, under changes, and under each of the named scenarios.
-
-    changes and each scenario map a column to an expression for its new value.
-
-    Attributes:
-        surplus: the utility of paying one unit of money, if consumer surplus is to be reported.
-        revenue, distance: the amount on a trip by each of some modes, or by every mode.
-        column_ranges: the data dictionary's minimum and maximum, or infinity for an open end.
-    """
-
-    fits: tuple[FittedModel]
-    changes: dict[str, str]
-    scenarios: dict[str, dict[str, str]] = {}
-    weight: Weight | None = None
-    segmentations: tuple[tuple[Classification, ...], ...] = ()
-    surplus: str | None = None
-    revenue: dict[str, str] | str = {}
-    distance: dict[str, str] | str = {}
-    column_ranges: dict[str, tuple[float, float]] = {}
-
-
-class ElasticityTask(_Record, frozen=True, tag="elasticities"):
-    """Estimate the elasticity of every alternative's share with respect to each column."""
-
-    fits: tuple[FittedModel]
-    columns: tuple[str, ...]
-    weight: Weight | None = None
-    column_ranges: dict[str, tuple[float, float]] = {}
-
-
-class ComparisonTask(_Record, frozen=True, tag="compare", omit_defaults=True):
-    """Score two fitted models on one cohort. A calibrated model has no covariance.
-
-    column_ranges and column_labels are the data dictionary's, by the column's name in lower case.
-    service_code_columns are the names of the columns that have a no-service code.
-    """
-
-    fits: tuple[FittedModel, FittedModel]
-    column_ranges: dict[str, tuple[float | None, float | None]] = {}
-    column_labels: dict[str, tuple[str, ...]] = {}
-    service_code_columns: tuple[str, ...] = ()
-
-
-class ValidationTask(_Record, frozen=True, tag="validate"):
-    """Compare predicted with observed shares, overall and in each segmentation."""
-
-    fits: tuple[FittedModel]
-    segmentations: tuple[tuple[Classification, ...], ...] = ()
-    weight: Weight | None = None
-
-
-class CalibrationTask(_Record, frozen=True, tag="calibrate"):
-    """Adjust a fit's constants to the shares in targets or, without any, to the observed shares."""
-
-    fits: tuple[FittedModel]
-    targets: dict[str, float] = {}
-    weight: Weight | None = None
-
-
-class ScreeningTask(_Record, frozen=True, tag="screen"):
-    """Test candidate coefficients. terms maps each to its attribute's expression by alternative."""
-
-    fits: tuple[FittedModel]
-    terms: dict[str, dict[str, str]]
-
-
-class TabulationTask(_Record, frozen=True, tag="tabulate"):
-    """Describe the trips for which the expression filter, if given, is true."""
-
-    tables: tuple[TableDefinition, ...]
-    filter: str | None = None
-    weight: Weight | None = None
-
-
-AnalysisTask = (
-    PredictionTask
-    | ElasticityTask
-    | ComparisonTask
-    | ValidationTask
-    | CalibrationTask
-    | ScreeningTask
-    | TabulationTask
-)
-Task = FitTask | AnalysisTask
 
 
 class Move(_Record, frozen=True, array_like=True):

@@ -3,12 +3,13 @@
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Generator, Iterable, Mapping
 from dataclasses import dataclass
-from typing import Protocol, TypeAlias, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.dictionary.tasks import Task
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.privacy.clipping import ResidentVectors
 from choiceledger.queries.blocks import (
@@ -84,6 +85,13 @@ class TaskHandler(TaskDescription, ABC):
     def create_vector_source(
         self, diaries: Diaries, generator: np.random.Generator
     ) -> VectorSource: ...
+
+
+class TaskKind(NamedTuple):
+    """The `TASK_KIND` of a package's `handler` module, which the registry collects."""
+
+    record_type: type[Task]
+    create_handler: Callable[[Any], TaskHandler]
 
 
 class Query(msgspec.Struct, frozen=True, omit_defaults=True, tag="analysis/2"):

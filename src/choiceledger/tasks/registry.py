@@ -1,41 +1,58 @@
 """The entry points through which operators validate and plan every kind of task."""
 
-from collections.abc import Callable
+import importlib
 from dataclasses import replace
-from typing import Any
+from pathlib import Path
 
+import msgspec
+
+from choiceledger.dictionary.tasks import Task
+from choiceledger.errors import ChoiceLedgerError
 from choiceledger.estimation.budget.forecast import Forecast, forecast_fit
-from choiceledger.queries import records
+from choiceledger.estimation.task import FitTask
 from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
-from choiceledger.queries.records import FitTask, JobContext, Planner, Task
-from choiceledger.tasks.calibrate.handler import Calibration
+from choiceledger.queries.records import InlineTask, JobContext, Planner, StoredTask, get_task_kind
 from choiceledger.tasks.common.minimum_count import MinimumCountPlanner
-from choiceledger.tasks.compare.handler import Comparison
-from choiceledger.tasks.elasticities.handler import Elasticities
-from choiceledger.tasks.fit.handler import Fit
-from choiceledger.tasks.handlers import TaskDescription, TaskHandler
-from choiceledger.tasks.predict.handler import Prediction
-from choiceledger.tasks.screen.handler import Screening
-from choiceledger.tasks.tabulate.handler import Tabulation
-from choiceledger.tasks.validate.handler import Validation
+from choiceledger.tasks.handlers import TaskDescription, TaskHandler, TaskKind
 
 __all__ = ["Forecast", "TaskDescription", "create_planner", "describe_task", "forecast_precision"]
 
-_HANDLER_TYPES: dict[type[Task], Callable[[Any], TaskHandler]] = {
-    records.FitTask: Fit,
-    records.PredictionTask: Prediction,
-    records.ElasticityTask: Elasticities,
-    records.ComparisonTask: Comparison,
-    records.ValidationTask: Validation,
-    records.CalibrationTask: Calibration,
-    records.ScreeningTask: Screening,
-    records.TabulationTask: Tabulation,
-}
+
+class UnknownTaskError(ChoiceLedgerError):
+    """A later release has stored a task that this one cannot run."""
+
+
+def _collect_task_kinds() -> dict[str, TaskKind]:
+    paths = sorted(Path(__file__).parent.glob("*/handler.py"))
+    modules = (importlib.import_module(f"{__package__}.{x.parent.name}.handler") for x in paths)
+    return {_get_kind(module.TASK_KIND.record_type): module.TASK_KIND for module in modules}
+
+
+def _get_kind(record_type: type[Task]) -> str:
+    return str(record_type.__struct_config__.tag)
+
+
+_TASK_KINDS = _collect_task_kinds()
+
+
+def encode_task(task: Task) -> StoredTask:
+    return StoredTask(_get_kind(type(task)), task.version, msgspec.msgpack.encode(task))
+
+
+def decode_task(stored: StoredTask | InlineTask) -> Task:
+    if not isinstance(stored, StoredTask):
+        stored = StoredTask(get_task_kind(stored), 1, msgspec.msgpack.encode(stored))
+    task_kind = _TASK_KINDS.get(stored.kind)
+    if task_kind is None or stored.version > task_kind.record_type.version:
+        raise UnknownTaskError(
+            f"this release lacks version {stored.version} of the task {stored.kind!r}; upgrade it"
+        )
+    return msgspec.msgpack.decode(stored.content, type=task_kind.record_type)
 
 
 def describe_task(task: Task) -> TaskHandler:
     """Validate task, or raise ModelError."""
-    return _HANDLER_TYPES[type(task)](task)
+    return _TASK_KINDS[_get_kind(type(task))].create_handler(task)
 
 
 def create_planner(task: Task, context: JobContext) -> Planner:

@@ -2,10 +2,10 @@
 
 import numpy as np
 
+from choiceledger.dictionary.tasks import Task
 from choiceledger.likelihood.generic.evaluator import compile_interpreter
 from choiceledger.likelihood.kernel_evaluator import compile_kernels
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.queries.records import Task
 from choiceledger.tasks.common.minimum_count import MinimumCountSource
 from choiceledger.tasks.handlers import VectorSource
 from choiceledger.tasks.registry import describe_task

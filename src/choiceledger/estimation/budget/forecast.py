@@ -12,9 +12,10 @@ from choiceledger.estimation.search.optimizer import (
     is_hessian_slow,
 )
 from choiceledger.estimation.session import FitSession
+from choiceledger.estimation.task import FitTask
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.queries.records import JobContext
 
 # These describe the fits in docs/estimation.md. They affect no fit.
 _TYPICAL_SEARCH_ROUND_COUNT = 3

@@ -29,9 +29,10 @@ from choiceledger.estimation.nonlinear.weak_terms import report_held_shapes
 from choiceledger.estimation.search.ladders import create_null_parameters
 from choiceledger.estimation.search.scaling import create_unusable_block
 from choiceledger.estimation.session import FitSession, Procedure
+from choiceledger.estimation.task import FitTask
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.expressions import Expression
-from choiceledger.queries.records import Estimate, FitTask, QueryPlan
+from choiceledger.queries.records import Estimate, QueryPlan
 
 Fit = Callable[[FitSession, FitTask], Procedure[Estimate]]
 

@@ -23,11 +23,11 @@ from choiceledger.estimation.search.ladders import (
 )
 from choiceledger.estimation.search.reference_groups import TermGroups, group_terms
 from choiceledger.estimation.session import FitSession, Procedure
+from choiceledger.estimation.task import FitTask
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import FitTask
 
 Mask = NDArray[np.bool]
 

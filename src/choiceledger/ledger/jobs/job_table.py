@@ -11,7 +11,6 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
@@ -28,13 +27,14 @@ from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.jobs.absences import is_small_consortium
 from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.jobs.records import Job, JobState, JobSummary, Participation, Query
+from choiceledger.ledger.legacy.tasks import normalize_task
 from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.residents.consent import ConsentTable, DataUse
 from choiceledger.ledger.residents.funding import Balances, CohortForecast, Funding
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
-from choiceledger.queries.records import ElasticityTask, JobContext, PredictionTask
+from choiceledger.queries.records import JobContext, StoredTask
 
 # A seal may follow the job's timeout by this much: the time to collect and commit the replies.
 SEAL_GRACE_MS = 10_000
@@ -509,9 +509,7 @@ def _is_same_request(first: entries.JobSubmitted, second: entries.JobSubmitted) 
 
 
 def _identify_request(entry: entries.JobSubmitted) -> tuple[object, ...]:
-    task = entry.task
-    if isinstance(task, PredictionTask | ElasticityTask):  # The operator adds column_ranges.
-        task = msgspec.structs.replace(task, column_ranges={})
+    task = entry.task if isinstance(entry.task, StoredTask) else normalize_task(entry.task)
     return entry.researcher, entry.purpose, task, entry.rho_units, entry.sample
 
 

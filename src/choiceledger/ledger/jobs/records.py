@@ -23,7 +23,12 @@ from choiceledger.ledger.jobs.absences import Absences, Coverage
 from choiceledger.ledger.jobs.populations import Population
 from choiceledger.ledger.nodes import Session
 from choiceledger.ledger.residents.consent import DataUse, extend_column
-from choiceledger.queries.records import Estimate, JobContext, NodeImbalance
+from choiceledger.queries.records import (
+    Estimate,
+    JobContext,
+    NodeImbalance,
+    get_task_kind,
+)
 
 
 def get_chosen_id(job_id: str) -> str:
@@ -365,7 +370,7 @@ class Job:
             institution=submission.institution,
             name=submission.name,
             purpose=submission.purpose,
-            kind=str(submission.task.__struct_config__.tag),
+            kind=get_task_kind(submission.task),
             sample=submission.sample,
             state=self.state,
             reason=self.reason,

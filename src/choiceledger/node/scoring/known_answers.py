@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.dictionary.tasks import FittedModelTask, Task
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.likelihood import create_likelihood, uses_tuned_kernel
 from choiceledger.model.data.columns import ColumnReader
@@ -23,7 +24,6 @@ from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Model
 from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
 from choiceledger.privacy.units import QUANTIZED_NORM
-from choiceledger.queries.records import FitTask, TabulationTask, Task
 
 FloatArray = NDArray[np.float64]
 
@@ -168,19 +168,17 @@ def compute_probabilities(answer: KnownAnswer, seed: int = 0) -> FloatArray:
 
 def _evaluate_diaries(task: Task) -> Iterator[tuple[str, FloatArray, Sequence[float], float]]:
     """Yield a name, the residents' values, their exact sums, and the tolerance."""
-    if isinstance(task, TabulationTask):
+    models = list(map(parse_model, task.list_model_texts()))
+    if not models:
         expression = parse_data_expression(TABLE_EXPRESSION, ())
         sums = DIARIES.sum_by_resident(ColumnReader(DIARIES).evaluate_expression(expression))
         yield "table", sums[:, None], (TABLE_SUM,), _EXACT_TOLERANCE
         return
-    models = [
-        parse_model(fit.model_text) for fit in ([task] if isinstance(task, FitTask) else task.fits)
-    ]
     for key in {(uses_tuned_kernel(each), bool(each.random_coefficients)) for each in models}:
         answer = KNOWN_ANSWERS[key]
         values = compute_likelihoods(answer)
         yield f"{answer.name}'s likelihood", values, answer.likelihoods, answer.tolerance
-        if not isinstance(task, FitTask):
+        if isinstance(task, FittedModelTask):
             values = compute_probabilities(answer)
             yield f"{answer.name}'s prediction", values, answer.probabilities, answer.tolerance
 

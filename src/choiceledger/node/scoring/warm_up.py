@@ -7,10 +7,11 @@ import sys
 import numpy as np
 
 from choiceledger.base.runtime import isolate_forked_child
+from choiceledger.estimation.task import FitTask
 from choiceledger.node.host import release_compiler_pages, release_freed_memory
 from choiceledger.node.scoring.padding import sum_vectors
 from choiceledger.node.store.diary_store import StoredColumn, create_diaries
-from choiceledger.queries.records import FitTask, JobContext, QueryPlan
+from choiceledger.queries.records import JobContext, QueryPlan
 from choiceledger.tasks.registry import create_planner
 from choiceledger.tasks.resident_vectors import create_vector_source, warm_up
 

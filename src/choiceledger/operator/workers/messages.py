@@ -11,7 +11,14 @@ from enum import StrEnum
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.queries.records import Estimate, JobContext, QueryPlan, StepResult, Task
+from choiceledger.queries.records import (
+    Estimate,
+    InlineTask,
+    JobContext,
+    QueryPlan,
+    StepResult,
+    StoredTask,
+)
 
 
 class WorkerKind(StrEnum):
@@ -30,7 +37,7 @@ class PlanKey:
 
 @dataclass(frozen=True)
 class PlannerStart:
-    task: Task
+    task: StoredTask | InlineTask
     context: JobContext
 
 

@@ -9,6 +9,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from choiceledger.dictionary.tasks import Task
 from choiceledger.operator.workers.messages import (
     JobEnded,
     PlannerMessage,
@@ -25,8 +26,8 @@ from choiceledger.queries.records import (
     JobStoppedError,
     Planner,
     StepResult,
-    Task,
 )
+from choiceledger.tasks.registry import decode_task
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +77,7 @@ class PlannerWorker:
         job.step_hash = request.key.step_hash
         try:
             if isinstance(update, PlannerStart):
-                job.planner = self._create_planner(update.task, update.context)
+                job.planner = self._create_planner(decode_task(update.task), update.context)
             elif update and job.planner:
                 job.estimate = _validate_record(job.planner.record_result(update))
         except Exception as error:

@@ -26,8 +26,9 @@ from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.structure import Model
 from choiceledger.queries.intervals import INTERVAL_Z, replace_intervals
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import CalibrationTask, Estimate, JobContext
+from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.queries.results import Estimand, ResultRow, ResultTable
+from choiceledger.tasks.calibrate.record import CalibrationTask
 from choiceledger.tasks.calibrate.share_equations import ShareEquations
 from choiceledger.tasks.common import rows
 from choiceledger.tasks.common.models import (
@@ -45,6 +46,7 @@ from choiceledger.tasks.handlers import (
     Query,
     QuerySequence,
     Rows,
+    TaskKind,
 )
 from choiceledger.tasks.ratios.cap_search import DEFAULT_EFFORT, HIGH_EFFORT
 from choiceledger.tasks.ratios.estimates import RatioEstimate
@@ -402,3 +404,6 @@ def _normalize_targets(model: Model, targets: Mapping[str, float]) -> FloatArray
     if not any(abs(total / expected - 1) <= _TOTAL_TOLERANCE for expected in (1, 100)):
         raise ModelError(f"targets: the shares add up to {total:g}, not to 1 or 100")
     return np.asarray(shares / total)
+
+
+TASK_KIND = TaskKind(CalibrationTask, Calibration)

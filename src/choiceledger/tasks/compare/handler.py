@@ -22,7 +22,7 @@ from choiceledger.model.specification import Model, ModelError, parse_model
 from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import ComparisonTask, Estimate, JobContext
+from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.tasks.common import norms, rows
 from choiceledger.tasks.common.models import (
     find_choice_trips,
@@ -33,6 +33,7 @@ from choiceledger.tasks.common.models import (
 )
 from choiceledger.tasks.compare.exponent_nesting import find_model_restrictions
 from choiceledger.tasks.compare.nesting import Domains, sort_alternatives
+from choiceledger.tasks.compare.record import ComparisonTask
 from choiceledger.tasks.handlers import (
     TOO_NOISY_ESTIMATE,
     Analysis,
@@ -42,6 +43,7 @@ from choiceledger.tasks.handlers import (
     Query,
     QuerySequence,
     Rows,
+    TaskKind,
 )
 from choiceledger.tasks.ratios.cap_search import (
     CAP_STAGE,
@@ -303,3 +305,6 @@ def _compute_sums(
         "squares": (float(square_scale * (squares.values[0] + size * variance)), 0.0),
         "simulation_variance": (float(square_scale * simulation_variance), 0.0),
     }
+
+
+TASK_KIND = TaskKind(ComparisonTask, Comparison)

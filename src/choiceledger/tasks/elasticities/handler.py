@@ -10,7 +10,7 @@ from choiceledger.model.expressions import CONDITION_OPERATORS, Column, Number, 
 from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
 from choiceledger.model.specification import Model, ModelError
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
+from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.tasks.common import rows
 from choiceledger.tasks.common.models import (
     PREDICTED_SHARE_COST,
@@ -20,7 +20,8 @@ from choiceledger.tasks.common.models import (
 )
 from choiceledger.tasks.common.predicted_sums import PredictionSummer
 from choiceledger.tasks.common.segments import Segmentation
-from choiceledger.tasks.handlers import BlockSource, QuerySequence
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.handlers import BlockSource, QuerySequence, TaskKind
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import validate_size
 from choiceledger.tasks.ratios.sums import (
@@ -103,3 +104,6 @@ def _validate_columns(model: Model, columns: tuple[str, ...]) -> None:
                 f"column {name!r} appears only in conditions, so it has no elasticity; "
                 "predict a scenario that changes it instead"
             )
+
+
+TASK_KIND = TaskKind(ElasticityTask, Elasticities)

@@ -10,12 +10,13 @@ from choiceledger.estimation.measurement.resident_statistics import (
     ResidentStatistics,
 )
 from choiceledger.estimation.planner import FitPlanner
+from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood import create_likelihood
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import ModelError, parse_model
-from choiceledger.queries.records import FitTask, JobContext, Planner
+from choiceledger.queries.records import JobContext, Planner
 from choiceledger.tasks.common.models import find_choice_trips, has_selection
-from choiceledger.tasks.handlers import Flags, TaskHandler, VectorSource
+from choiceledger.tasks.handlers import Flags, TaskHandler, TaskKind, VectorSource
 
 MAX_ITERATION_COUNT = 10_000
 
@@ -73,3 +74,6 @@ def _validate_settings(task: FitTask) -> None:
             f"start_covariance has {len(task.start_covariance)} bytes; "
             f"{len(task.start_values)} start values require {expected_size}"
         )
+
+
+TASK_KIND = TaskKind(FitTask, Fit)

@@ -17,7 +17,7 @@ from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import Estimate, JobContext, PredictionTask
+from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.queries.results import ResultTable, get_prefix
 from choiceledger.tasks.common import norms, rows
 from choiceledger.tasks.common.minimum_count import COUNT_STAGE, confirm_count
@@ -36,9 +36,11 @@ from choiceledger.tasks.handlers import (
     Query,
     QuerySequence,
     Rows,
+    TaskKind,
 )
 from choiceledger.tasks.predict import measures
 from choiceledger.tasks.predict.lognormal_surplus import TiltedPredictor, compute_skew_margins
+from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.ratios.estimates import RatioEstimate
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import validate_size
@@ -273,3 +275,6 @@ def _list_warnings(undefined: RatioEstimate, omissions: Answer) -> list[str]:
         f"{subject}: as recorded or in a scenario, they have a missing value, no available "
         "alternative or no positive utility of money"
     ]
+
+
+TASK_KIND = TaskKind(PredictionTask, Prediction)

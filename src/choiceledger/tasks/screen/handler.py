@@ -18,7 +18,7 @@ from choiceledger.model.specification import ModelError, check_choice_is_unread
 from choiceledger.model.structure import Coefficient, Model, Parameter
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, JobContext, ScreeningTask
+from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, JobContext
 from choiceledger.queries.results import Estimand, ResultRow, ResultTable
 from choiceledger.tasks.common import norms, rows
 from choiceledger.tasks.common.minimum_count import COUNT_STAGE, confirm_count
@@ -36,9 +36,11 @@ from choiceledger.tasks.handlers import (
     Query,
     QuerySequence,
     Rows,
+    TaskKind,
     run_group,
 )
 from choiceledger.tasks.screen.base_scores import NORM_BLOCK_NAME, SCORE_BLOCK_NAME
+from choiceledger.tasks.screen.record import ScreeningTask
 from choiceledger.tasks.screen.score_tests import (
     HESSIAN_STAGE,
     NO_MAXIMUM_NOTE,
@@ -294,3 +296,6 @@ def _add_term(model: Model, name: str, attributes: Mapping[str, Expression]) -> 
     return dataclasses.replace(
         model, coefficients=(*model.coefficients, coefficient), alternatives=alternatives
     )
+
+
+TASK_KIND = TaskKind(ScreeningTask, Screening)

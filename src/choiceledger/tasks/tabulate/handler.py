@@ -20,7 +20,6 @@ from choiceledger.queries.records import (
     Estimate,
     JobContext,
     TableDefinition,
-    TabulationTask,
     Weight,
 )
 from choiceledger.queries.results import NoiseForecast, ResultTable
@@ -34,6 +33,7 @@ from choiceledger.tasks.handlers import (
     Query,
     QuerySequence,
     Rows,
+    TaskKind,
     run_group,
 )
 from choiceledger.tasks.ratios.estimator import RatioEstimator
@@ -48,6 +48,7 @@ from choiceledger.tasks.ratios.sums import (
     ResidentSums,
 )
 from choiceledger.tasks.tabulate.noise_forecast import forecast_noise
+from choiceledger.tasks.tabulate.record import TabulationTask
 
 _MAX_EXPECTED_WEIGHT = 1024.0
 # The clip bounds of a smaller range, and their squares, could underflow.
@@ -356,3 +357,6 @@ def _create_ratio(title: str, numerator: str, shape: tuple[int, int]) -> Ratio:
 def _name_sums(title: str, members: FloatArray, **sums: FloatArray) -> dict[str, FloatArray]:
     """Return members and sums under the names that `_create_ratio` gives them."""
     return {f"{title}/{name}": values for name, values in (sums | {"members": members}).items()}
+
+
+TASK_KIND = TaskKind(TabulationTask, Tabulation)

@@ -7,13 +7,13 @@ import numpy as np
 
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.prediction import ChoicePredictor
-from choiceledger.queries.records import Estimate, JobContext, ValidationTask
+from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.queries.results import ResultTable
 from choiceledger.tasks.common import rows
 from choiceledger.tasks.common.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
 from choiceledger.tasks.common.predicted_sums import PredictionSummer
 from choiceledger.tasks.common.segments import Segmentation, validate_titles
-from choiceledger.tasks.handlers import BlockSource, QuerySequence
+from choiceledger.tasks.handlers import BlockSource, QuerySequence, TaskKind
 from choiceledger.tasks.ratios.estimates import RatioEstimate
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import validate_size
@@ -25,6 +25,7 @@ from choiceledger.tasks.ratios.sums import (
     RatioSource,
     ResidentSums,
 )
+from choiceledger.tasks.validate.record import ValidationTask
 
 _SUBJECT = "Observed and predicted shares"
 
@@ -112,3 +113,6 @@ class Validation(ModelAnalysis):
         estimands = rows.describe_estimands({name: item[0] for name, item in statistics.items()})
         title = segmentation.format_title(_SUBJECT)
         return ResultTable(title, key_names, tuple(table_rows), estimands)
+
+
+TASK_KIND = TaskKind(ValidationTask, Validation)

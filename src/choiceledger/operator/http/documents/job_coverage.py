@@ -4,7 +4,7 @@ import math
 
 from choiceledger.api import jobs as api
 from choiceledger.ledger.jobs.records import Job, JobState
-from choiceledger.queries.records import FitTask
+from choiceledger.queries.records import get_task_kind
 
 # In sampling errors. A small consortium has no outage tolerance, and retirements last for ever.
 _MIN_NOTABLE_BIAS = 0.1
@@ -108,7 +108,7 @@ def _describe_bias(missing_share: float, resident_count: int) -> str:
 
 def _is_failed_fit(job: Job) -> bool:
     return (
-        isinstance(job.submission.task, FitTask)
+        get_task_kind(job.submission.task) == "fit"
         and job.state in (JobState.FINISHED, JobState.FAILED)
         and not (job.estimate and job.estimate.converged)
     )

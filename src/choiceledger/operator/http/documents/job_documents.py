@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from choiceledger.api import jobs as api
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.records import Job, JobState, JobSummary, get_chosen_id
 from choiceledger.model.recorded_correlations import list_implied_pairs
 from choiceledger.operator.http.documents.job_coverage import (
@@ -20,13 +21,15 @@ from choiceledger.operator.http.documents.job_coverage import (
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.intervals import INTERVAL_Z, compute_interval
-from choiceledger.queries.records import CalibrationTask, Estimate, FitTask
+from choiceledger.queries.records import Estimate, get_task_kind
 from choiceledger.queries.results import (
     Estimand,
     describe_absence_assumption,
     get_prefix,
     withhold_undefined_rows,
 )
+from choiceledger.tasks.calibrate.record import CalibrationTask
+from choiceledger.tasks.registry import decode_task
 
 NO_DICTIONARY_WARNING = (
     "no data dictionary applies to this job, so units, codes and mode names are not checked, and "
@@ -42,7 +45,7 @@ def get_commit_index(job: Job) -> int:
 
 def get_model_text(job: Job) -> str:
     """Return the model file of a job whose result is a model's parameters, and otherwise ""."""
-    task = job.submission.task
+    task = decode_task(job.submission.task)
     if isinstance(task, CalibrationTask):
         text = task.fits[0].model_text
     else:
@@ -52,7 +55,7 @@ def get_model_text(job: Job) -> str:
 
 def get_parameters(job: Job) -> Sequence[float]:
     """Return the incumbent of a fit or the result of a calibration, if there is one yet."""
-    if job.steps and isinstance(job.submission.task, FitTask):
+    if job.steps and get_task_kind(job.submission.task) == "fit":
         return job.steps[-1].get_parameters()
     return (job.estimate or _NO_ESTIMATE).parameters
 
@@ -84,7 +87,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         parameters = _collect_parameters(estimate, job.submission.parameter_names, values)
     warnings, estimand = estimate.warnings, estimate.estimand
     if coverage := create_coverage(job):
-        if estimand and coverage.unreachable and isinstance(job.submission.task, FitTask):
+        if estimand and coverage.unreachable and get_task_kind(job.submission.task) == "fit":
             share = 1 - coverage.unreachable
             estimand += f", for the {share:.1%} of the eligible residents whose nodes answered"
         warnings = (*list_coverage_warnings(job, coverage), *warnings)
@@ -124,7 +127,7 @@ def create_details(
     columns = job.submission.constraints
     if only_dictionary:
         columns = tuple(only_dictionary.find_column(item.name) or item for item in columns)
-    task = job.submission.task
+    task = decode_task(job.submission.task)
     estimate = job.estimate or _NO_ESTIMATE
     return api.JobDetails(
         create_status(job, step_hash),

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.api import jobs as api
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.residents.funding import CohortForecast
 from choiceledger.operator.http.documents.job_documents import describe_missing_columns
@@ -15,7 +16,7 @@ from choiceledger.privacy.accounting import (
     convert_rho_units_to_epsilon,
 )
 from choiceledger.privacy.units import RHO_UNIT
-from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.queries.records import JobContext
 from choiceledger.tasks.registry import Forecast, describe_task, forecast_precision
 
 # A plan is free, so exact counts would let a researcher watch single residents' rules change.

@@ -10,7 +10,8 @@ from choiceledger.api import jobs as api
 from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.dictionary.tasks import check_units
+from choiceledger.dictionary.tasks import Task, check_units
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.records import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.background import run_in_background
@@ -20,8 +21,16 @@ from choiceledger.operator.http.routing import Call
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
 from choiceledger.queries import records
+from choiceledger.tasks.calibrate.record import CalibrationTask
 from choiceledger.tasks.common.models import unpack_covariance
+from choiceledger.tasks.compare.record import ComparisonTask
+from choiceledger.tasks.elasticities.record import ElasticityTask
+from choiceledger.tasks.predict.record import PredictionTask
+from choiceledger.tasks.registry import decode_task
+from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
+from choiceledger.tasks.validate.record import ValidationTask
 
 # tomllib takes time and memory quadratic in the parts of a dotted key, which lie on one line.
 _MAX_PERIODS_PER_LINE = 512
@@ -78,16 +87,14 @@ async def parse_texts(call: Call, request: tasks.TaskRequest) -> ParsedTexts:
     return _NO_TEXTS
 
 
-def create_task(
-    call: Call, request: tasks.TaskRequest, parsed: ParsedTexts = _NO_TEXTS
-) -> records.Task:
+def create_task(call: Call, request: tasks.TaskRequest, parsed: ParsedTexts = _NO_TEXTS) -> Task:
     """parsed is the result of `parse_texts`. This reads the ledger, and parses nothing."""
     match request:
         case tasks.FitRequest():
             return create_fit_task(call, request)
         case tasks.PredictionRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return records.PredictionTask(
+            return PredictionTask(
                 (fit,),
                 request.changes,
                 request.scenarios,
@@ -99,22 +106,22 @@ def create_task(
             )
         case tasks.CalibrationRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return records.CalibrationTask((fit,), request.targets, weight)
+            return CalibrationTask((fit,), request.targets, weight)
         case tasks.ElasticityRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return records.ElasticityTask((fit,), request.columns, weight)
+            return ElasticityTask((fit,), request.columns, weight)
         case tasks.ValidationRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return records.ValidationTask((fit,), parsed.segmentations, weight)
+            return ValidationTask((fit,), parsed.segmentations, weight)
         case tasks.ScreeningRequest():
             fit = _get_fitted_model(call, request.fit)
             # A refit would replace calibrated constants, so terms are tested against their fit.
             while calibration := _find_calibration(call, fit):
                 [fit] = calibration.fits
-            return records.ScreeningTask((fit,), request.terms)
+            return ScreeningTask((fit,), request.terms)
         case tasks.TabulationRequest():
             weight = _create_weight(request.weight)
-            return records.TabulationTask(parsed.tables, request.filter, weight)
+            return TabulationTask(parsed.tables, request.filter, weight)
         case tasks.ComparisonRequest():
             if request.fits[0] == request.fits[1]:
                 raise HttpError(HttpErrorCode.BAD_REQUEST, "a comparison needs two different jobs")
@@ -122,10 +129,10 @@ def create_task(
                 replace(fit, covariance=b"") if _find_calibration(call, fit) else fit
                 for fit in (_get_fitted_model(call, job_id) for job_id in request.fits)
             )
-            return records.ComparisonTask((first, second))
+            return ComparisonTask((first, second))
 
 
-def create_fit_task(call: Call, request: tasks.FitRequest) -> records.FitTask:
+def create_fit_task(call: Call, request: tasks.FitRequest) -> FitTask:
     if any(line.count(".") > _MAX_PERIODS_PER_LINE for line in request.model.split("\n")):
         raise HttpError(
             HttpErrorCode.BAD_REQUEST,
@@ -140,7 +147,7 @@ def create_fit_task(call: Call, request: tasks.FitRequest) -> records.FitTask:
             )
         start_values = dict(zip(job.submission.parameter_names, values, strict=True))
         start_covariance = estimate.covariance
-    return records.FitTask(
+    return FitTask(
         request.model, request.iterations, request.proposer, start_values, start_covariance
     )
 
@@ -176,9 +183,9 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
     return fit
 
 
-def _find_calibration(call: Call, fit: records.FittedModel) -> records.CalibrationTask | None:
-    task = get_own_job(call, fit.job_id).submission.task
-    return task if isinstance(task, records.CalibrationTask) else None
+def _find_calibration(call: Call, fit: records.FittedModel) -> CalibrationTask | None:
+    task = decode_task(get_own_job(call, fit.job_id).submission.task)
+    return task if isinstance(task, CalibrationTask) else None
 
 
 def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, str, records.Estimate]:

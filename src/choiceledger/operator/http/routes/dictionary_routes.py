@@ -8,7 +8,7 @@ from choiceledger.api import dictionary as api
 from choiceledger.dictionary.errors import DictionaryError
 from choiceledger.dictionary.models import select_constraints
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.dictionary.tasks import check_task_size, resolve_task
+from choiceledger.dictionary.tasks import Task, check_task_size
 from choiceledger.dictionary.validation import MAX_DICTIONARY_BYTES, validate_dictionary
 from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.ledger.state import LedgerState
@@ -16,7 +16,6 @@ from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.limits.admission import RequestClass
 from choiceledger.operator.http.routes.request_routes import submit_request
 from choiceledger.operator.http.routing import PUBLIC, Call, Route
-from choiceledger.queries.records import Task
 from choiceledger.tasks.registry import TaskDescription, describe_task
 from choiceledger.transport.identity import Role
 
@@ -36,7 +35,7 @@ async def check_task(call: Call, task: Task) -> CheckedTask:
 
     def run_checks() -> CheckedTask:
         check_task_size(task)
-        resolved = resolve_task(task, dictionary, narrowed_columns)
+        resolved = (task).resolve(dictionary, narrowed_columns)
         description = describe_task(resolved)
         return resolved, description, select_constraints(description.column_names, dictionary)
 

@@ -13,6 +13,8 @@ import msgspec
 from choiceledger.api import jobs as api
 from choiceledger.api.protocol import ReadPosition
 from choiceledger.dictionary.errors import DictionaryError
+from choiceledger.dictionary.tasks import FittedModelTask, Task
+from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import (
     DEFAULT_OUTAGE_LIMIT_PERCENT,
     FORMAT_VERSION,
@@ -43,8 +45,10 @@ from choiceledger.operator.http.limits.submission_budgets import charge_entry
 from choiceledger.operator.http.routes.dictionary_routes import check_task
 from choiceledger.operator.http.routes.request_routes import find_effect_index, submit_request
 from choiceledger.operator.http.routing import Call, Route
-from choiceledger.queries.records import FitTask, JobContext, PredictionTask, TabulationTask, Task
+from choiceledger.queries.records import InlineTask, JobContext, StoredTask
 from choiceledger.tasks.common.minimum_count import can_confirm_cohort
+from choiceledger.tasks.predict.record import PredictionTask
+from choiceledger.tasks.registry import decode_task, encode_task
 from choiceledger.transport.identity import Role
 
 _STEP_PAGE_SIZE = 50
@@ -126,11 +130,11 @@ def _is_repetition(call: Call, request: api.JobRequest) -> bool:
 
 async def _is_same_task(call: Call, job: Job, task: Task) -> bool:
     """Complete the task of an earlier release's job as task was, since that now adds more."""
-    earlier = job.submission.task
+    earlier = decode_task(job.submission.task)
     if type(earlier) is not type(task):
         return False
-    if not isinstance(task, FitTask | TabulationTask):
-        assert not isinstance(earlier, FitTask | TabulationTask)
+    if isinstance(task, FittedModelTask):
+        assert isinstance(earlier, FittedModelTask)
         for old, new in zip(earlier.fits, task.fits, strict=True):
             if old.job_id not in ("", new.job_id) or old.values != new.values:
                 return False
@@ -153,16 +157,21 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
     if earlier and (earlier.epsilon, earlier.delta) == (request.epsilon, request.delta):
         rho_units = earlier.rho_units  # The conversion may differ between machines.
     job, purpose = jobs.find_job(job_id), validate_label("purpose", request.purpose)
+    stored_task: StoredTask | InlineTask
     if job and not job.submission.request_hash and await _is_same_task(call, job, task):
-        task = job.submission.task
-    elif not isinstance(task, FitTask | TabulationTask):
-        # Any fitted model may lack usable trips, since the ledger does not show empty diaries.
-        use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
-        cohort = call.service.forecast_cohort(use, rho_units)
-        size = cohort.funded_count if request.queue else cohort.available_count
-        if can_confirm_cohort(JobContext(0, rho_units, size, cohort.noise_inflation)):
-            fits = (msgspec.structs.replace(fit, can_omit_trips=True) for fit in task.fits)
-            task = msgspec.structs.replace(task, fits=tuple(fits))
+        stored_task = job.submission.task
+    else:
+        if isinstance(task, FittedModelTask):
+            # Any fitted model may lack usable trips, since the ledger hides empty diaries.
+            use = DataUse(
+                purpose, call.caller.institution, description.column_names, request.sample
+            )
+            cohort = call.service.forecast_cohort(use, rho_units)
+            size = cohort.funded_count if request.queue else cohort.available_count
+            if can_confirm_cohort(JobContext(0, rho_units, size, cohort.noise_inflation)):
+                fits = (msgspec.structs.replace(fit, can_omit_trips=True) for fit in task.fits)
+                task = msgspec.structs.replace(task, fits=tuple(fits))
+        stored_task = encode_task(task)
     limit_percent = min(DEFAULT_OUTAGE_LIMIT_PERCENT, 100 - request.participation_percent)
     return JobSubmitted(
         job_id=job_id,
@@ -170,7 +179,7 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
         institution=call.caller.institution,
         name=validate_label("name", request.name),
         purpose=purpose,
-        task=task,
+        task=stored_task,
         parameter_names=description.parameter_names,
         column_names=description.column_names,
         epsilon=request.epsilon,

@@ -1,0 +1,1 @@
+"""What only the replay of earlier ledger formats needs."""

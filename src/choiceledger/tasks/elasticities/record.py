@@ -1,0 +1,34 @@
+"""The record of the task `elasticities`."""
+
+from collections.abc import Set
+from typing import Self
+
+from msgspec.structs import replace
+
+from choiceledger.dictionary.records import Dictionary
+from choiceledger.dictionary.tasks import FittedModelTask, list_column_ranges, resolve_weight
+from choiceledger.queries.records import (
+    FittedModel,
+    Weight,
+)
+
+
+class ElasticityTask(FittedModelTask, frozen=True, tag="elasticities"):
+    """Estimate the elasticity of every alternative's share with respect to each column."""
+
+    fits: tuple[FittedModel]
+    columns: tuple[str, ...]
+    weight: Weight | None = None
+    column_ranges: dict[str, tuple[float, float]] = {}
+
+    def resolve(
+        self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()
+    ) -> Self:
+        task = super().resolve(dictionary, narrowed_columns)
+        if dictionary is None:
+            return task
+        ranges = list_column_ranges(task.fits[0].model_text, (), dictionary)
+        return replace(task, column_ranges=ranges, weight=resolve_weight(self.weight, dictionary))
+
+    def count_model_evaluations(self) -> int:
+        return 1 + len(self.columns)

@@ -1,0 +1,31 @@
+"""The record of the task `tabulate`."""
+
+from collections.abc import Set
+from typing import Self
+
+from msgspec.structs import replace
+
+from choiceledger.dictionary.records import Dictionary
+from choiceledger.dictionary.tables import resolve_table
+from choiceledger.dictionary.tasks import Task, resolve_weight
+from choiceledger.queries.records import TableDefinition, Weight
+
+
+class TabulationTask(Task, frozen=True, tag="tabulate"):
+    """Describe the trips for which the expression filter, if given, is true."""
+
+    tables: tuple[TableDefinition, ...]
+    filter: str | None = None
+    weight: Weight | None = None
+
+    def resolve(
+        self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()
+    ) -> Self:
+        task = super().resolve(dictionary, narrowed_columns)
+        if dictionary is None:
+            return task
+        tables = tuple(resolve_table(item, dictionary) for item in self.tables)
+        return replace(task, tables=tables, weight=resolve_weight(self.weight, dictionary))
+
+    def list_expressions(self) -> list[str]:
+        return [] if self.filter is None else [self.filter]
