@@ -333,6 +333,11 @@ def are_all_nodes_ready(system: System) -> bool:
     return leader is not None and leader.core.get_status().ready_node_count >= len(nodes)
 
 
+def _list_exhausted_jobs(system: System) -> list:
+    """Return the jobs whose budget went to void queries."""
+    return [job for job in system.promises.reference.jobs.active.values() if job.deficit_rho_units]
+
+
 def check_progress(system: System) -> None:
     """After the faults: consent can change, every job ends, a new one finishes, and all agree."""
     reference = system.promises.reference
@@ -340,7 +345,18 @@ def check_progress(system: System) -> None:
     system.wait_until(lambda: reference.format_version == entries.FORMAT_VERSION, "upgrade")
     system.wait_until(lambda: are_all_nodes_ready(system), "ready nodes", _PROGRESS_TIMEOUT_MS, 100)
     # Submissions that waited for a leader can fill the job table, which would refuse a new job.
-    system.wait_until(lambda: not reference.jobs.active, "end of jobs", _PROGRESS_TIMEOUT_MS, 50)
+    while reference.jobs.active:
+        system.wait_until(
+            lambda: not reference.jobs.active or _list_exhausted_jobs(system),
+            "end of jobs",
+            _PROGRESS_TIMEOUT_MS,
+            50,
+        )
+        for job in _list_exhausted_jobs(system):
+            limits, researcher = job.outage_limits, job.submission.researcher
+            system.commit_command(
+                entries.OutageLimitsSet(job.job_id, researcher, limits, limits, b"")
+            )
     job = system.create_job(step_count=2)
     system.commit_command(job)
     system.wait_until(lambda: not reference.jobs.active, "final job", _PROGRESS_TIMEOUT_MS, 50)

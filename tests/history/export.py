@@ -33,7 +33,7 @@ _FIELD_NAMES = {
     "JobSubmitted": "job_id researcher institution name purpose task parameter_names column_names "
     "epsilon delta rho_units seed time_ms timeout_ms participation_percent "
     "sample waits_for_reservations constraints outage_limits allows_refusals request_id "
-    "request_hash",
+    "request_hash instalment_rho_units base_job_id",
     "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices request_id "
     "read_index keeps_hold",
     "HistoriesReturned": "histories",

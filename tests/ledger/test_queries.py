@@ -253,3 +253,45 @@ def test_only_a_search_query_has_late_nodes_and_only_within_its_quorum(ledger):
             (0, None, 0, 0, 1),
         ]
         ledger.commit_entry(entries.JobCancelled("job", "lab", 0))
+
+
+def void_query(ledger, rho_units):
+    query_index = ledger.open_query(rho_units=rho_units).index
+    ledger.commit_entry(ledger.create_seal())
+    ledger.commit_entry(entries.QueryVoided(query_index, "the mask keys are lost"))
+
+
+def continue_job(ledger, keeps_hold=False):
+    limits = ledger.get_job().outage_limits
+    change = entries.OutageLimitsSet("job", "lab", limits, limits, b"", keeps_hold=keeps_hold)
+    ledger.commit_entry(change)
+
+
+@pytest.mark.parametrize(("void_cost", "must_wait"), [(38, False), (39, True), (40, True)])
+def test_job_waits_if_a_void_leaves_under_a_twentieth(ledger, void_cost, must_wait):
+    ledger.run_step(rho_units=20)
+    void_query(ledger, void_cost)
+    continue_job(ledger, keeps_hold=True)
+    assert (ledger.open_query(rho_units=1).error is ErrorCode.STALE) == must_wait
+    continue_job(ledger)
+    continue_job(ledger)
+    assert ledger.get_job().remaining_rho_units == (40 if must_wait else 2)
+
+
+def test_repeat_of_a_void_query_costs_what_most_residents_can_pay(ledger):
+    void_query(ledger, 60)
+    ledger.grant_consent(0, allowance=70)
+    continue_job(ledger)
+    assert ledger.state.jobs.get_reserved_rho_units(1) == 40
+    assert ledger.open_query(rho_units=41).error is ErrorCode.INVALID
+    ledger.run_step(rho_units=40, progress=1.0)
+    assert (ledger.spent[:2].tolist(), list(ledger.get_job().refused)) == ([60, 100], [0])
+
+
+def test_job_fails_if_nobody_can_pay_for_the_repeat():
+    ledger = Ledger()
+    ledger.submit_job(rho_units=100)
+    void_query(ledger, 100)
+    continue_job(ledger)
+    assert ledger.get_job().state is JobState.FAILED
+    assert "no allowance left" in ledger.get_job().reason

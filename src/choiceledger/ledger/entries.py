@@ -428,6 +428,10 @@ class JobSubmitted(_Record, frozen=True):
         constraints: the data dictionary's definitions of column_names at the submission.
         allows_refusals: whether the job may refuse most of its consenting residents.
         request_hash: identifies the job as requested, before the data dictionary completed task.
+        instalment_rho_units: if not 0, the expected cost of a job whose rho_units is only a cap.
+            It selects the population, and the ledger reserves more only when a query needs it.
+        base_job_id: an ended job of the same purpose, institution and sample, or empty. The job
+            keeps its population, and continues its count of residents who have changed.
     """
 
     job_id: str
@@ -452,6 +456,8 @@ class JobSubmitted(_Record, frozen=True):
     allows_refusals: bool = True
     request_id: str = ""
     request_hash: bytes = b""
+    instalment_rho_units: _Count = 0
+    base_job_id: str = ""
 
 
 class OutageLimitsSet(_Record, frozen=True):
@@ -459,7 +465,8 @@ class OutageLimitsSet(_Record, frozen=True):
 
     excluded_node_indices is a Roaring bitmap of nodes that the job no longer expects, or empty.
     Their residents stay ineligible even if they return, so that the cohort does not change again.
-    Without keeps_hold, a job that was held after a restore continues.
+    Without keeps_hold, a job that was held after a restore continues, and one whose budget went
+    to void queries gets their cost added to it.
     """
 
     job_id: str

@@ -413,6 +413,8 @@ class LedgerState:
             if is_vouch and job.rules.keeps_seals_at_vouch and query and query.seal:
                 query.vouch_index = query.vouch_index or self.applied_index
                 job.queries = [query]
+            elif query and query.seal:
+                job.record_deficit()
 
     def _revoke_credential(self, entry: entries.CredentialRevoked) -> None:
         self.require_valid_credential(entry.administrator)

@@ -61,8 +61,8 @@ def cancel_job(client: "Client", job_id: str, as_json: bool) -> None:
 @job_argument
 @pass_client
 def continue_job(client: "Client", job_id: str, as_json: bool) -> None:
-    """Go on without the nodes for which the job is paused."""
-    text = f"Job {job_id} no longer expects any node for which it was paused."
+    """Go on after a restore or a void query, or without the nodes for which the job is paused."""
+    text = f"Job {job_id} goes on, and no longer expects any node for which it was paused."
     print_result(client.continue_job(job_id), text, as_json)
 
 

@@ -299,6 +299,21 @@ class JobTable:
             job.is_held, job.paused_at_ms = False, None
             if not job.is_queued and job.state is JobState.PAUSED:
                 job.reason = "continuing after the restore"
+        if job.deficit_rho_units and not entry.keeps_hold:
+            self._cover_deficit(job)
+
+    def _cover_deficit(self, job: Job) -> None:
+        """Add the cost of the void queries to the budget, as far as most residents can pay it."""
+        competitors = self.list_competitors(job)
+        affordable = self.funding.compute_affordable_budget(job, competitors, percent=50)
+        increase = max(0, min(job.deficit_rho_units, affordable - job.remaining_rho_units))
+        job.budget_change_rho_units += increase
+        job.deficit_rho_units, job.paused_at_ms, job.reason = 0, None, "repeating the void query"
+        if job.remaining_rho_units:
+            self.funding.reserve_allowances(job, job.updated_at_ms, competitors, 0)
+        else:
+            reason = "most residents have no allowance left to repeat the void query"
+            self.end_job(job, JobState.FAILED, reason, job.updated_at_ms)
 
     def fail_job(self, entry: entries.JobFailed) -> None:
         job = self.get_active_job(entry.job_id)

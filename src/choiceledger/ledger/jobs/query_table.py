@@ -70,7 +70,7 @@ class QueryTable:
         )
         require(
             len(job.queries) < self._jobs.compute_query_limit(job)
-            and not job.is_queued
+            and not (job.is_queued or job.deficit_rho_units)
             and not (job.is_held and job.rules.records_rollbacks)
             and not self._jobs.is_rate_limited(job, entry.time_ms)
             and entry.step == len(job.steps) + len(job.queries) + 1
@@ -193,6 +193,7 @@ class QueryTable:
         if job.void_count >= 2:
             reason = f"{job.void_count} consecutive results were void: {entry.reason}"
             job.record_pause(reason, query.entry.time_ms)
+        job.record_deficit()
 
     def commit_step(self, entry: entries.StepCommitted, index: int) -> None:
         """Recompute the decision from the released sums, and advance the trajectory."""
@@ -227,6 +228,7 @@ class QueryTable:
                 query.seal.unreachable_count,
                 query.seal.imbalance,
                 query.changed_count,
+                job.remaining_rho_units,
             )
         )
         absent_counts = (

@@ -30,6 +30,10 @@ from choiceledger.queries.records import (
     get_task_kind,
 )
 
+# A job absorbs void queries that leave this part of its remaining budget, for 4.5 times the noise
+# in its later queries. A fit needs no more. See journal/void-queries.md.
+_MIN_REMAINING_PERCENT = 5
+
 
 def get_chosen_id(job_id: str) -> str:
     """Return the identifier by which the job's own researcher knows it."""
@@ -54,6 +58,7 @@ class Step(NamedTuple):
         offline_count, unreachable_count: those missing from a node that answered, and those on
             the remaining nodes.
         changed_count: that of the job's population when the query opened.
+        remaining_rho_units: what was left of the job's budget after the step.
     """
 
     opened_index: int
@@ -71,6 +76,7 @@ class Step(NamedTuple):
     unreachable_count: int = 0
     imbalance: NodeImbalance = NodeImbalance()
     changed_count: int = 0
+    remaining_rho_units: int = 0
 
     def get_parameters(self) -> list[float]:
         values: list[float] = np.frombuffer(self.parameters, "<f4").tolist()
@@ -203,6 +209,9 @@ class Job:
         outage_started_ms: the time of the first such pause since a seal was within the tolerance.
         outage_limits_index, pause_index: of the latest OutageLimitsSet and JobPaused, or 0.
         is_held: it was restored from a backup, and the leader waits for its researcher.
+        budget_change_rho_units: the job's budget less that of its submission.
+        deficit_rho_units: the cost of void queries that have left too little of the budget, or 0.
+            The job waits until its researcher adds that to the budget.
     """
 
     submission: JobSubmitted
@@ -246,6 +255,8 @@ class Job:
     pause_index: int = 0
     is_held: bool = False
     population: Population = field(default_factory=Population)
+    budget_change_rho_units: int = 0
+    deficit_rho_units: int = 0
 
     @property
     def job_id(self) -> str:
@@ -285,7 +296,7 @@ class Job:
 
     @property
     def remaining_rho_units(self) -> int:
-        return self.submission.rho_units - self.spent_rho_units
+        return self.submission.rho_units + self.budget_change_rho_units - self.spent_rho_units
 
     @property
     def incumbent(self) -> bytes:
@@ -339,6 +350,13 @@ class Job:
         self.state, self.reason, self.missing_nodes = JobState.PAUSED, reason, BitMap()
         if self.paused_at_ms is None:
             self.paused_at_ms = time_ms
+
+    def record_deficit(self) -> None:
+        """Call this when a sealed query ends without a step."""
+        planned = self.steps[-1].remaining_rho_units if self.steps else self.context.rho_units
+        is_exhausted = 100 * self.remaining_rho_units < _MIN_REMAINING_PERCENT * planned
+        if is_exhausted and self.format_version >= 5:
+            self.deficit_rho_units = planned - self.remaining_rho_units
 
     def clear_queries(self) -> None:
         self.is_last_query_sealed &= not self.unsealed_queries

@@ -200,6 +200,14 @@ class Funding:
                 remaining_charge = _compute_charge(job, job.remaining_rho_units, block)
                 np.minimum(reserved, remaining_charge, out=reserved)
 
+    def compute_affordable_budget(self, job: Job, other_jobs: list[Job], percent: int) -> int:
+        """Return the most that job can still charge percent of its members who are not refused."""
+        members = create_bitmap(np.flatnonzero(job.population.members)) - job.refused
+        rows = np.asarray(members.to_array(), np.intp)
+        unreserved = Balances(self._consent, other_jobs).compute_unreserved(rows)
+        rank = len(rows) * (100 - percent) // 100
+        return int(np.partition(unreserved, rank)[rank]) if len(rows) else 0
+
     def count_eligible_by_node(self, job: Job, time_ms: int | None = None) -> NDArray[np.intp]:
         """Count those who consent at time_ms and were funded at the last reservation, or may join.
 

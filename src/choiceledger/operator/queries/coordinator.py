@@ -13,6 +13,7 @@ from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries.outages import AbsenceRecorder
 from choiceledger.operator.queries.pipeline import LeaderContext, QueryPipeline
 from choiceledger.operator.queries.planners import PlannerError
+from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.protocol.messages import PartialSum, QueryProgress
 
 logger = logging.getLogger(__name__)
@@ -82,7 +83,7 @@ class Coordinator:
             if job.format_version < entries.FORMAT_VERSION and not job.has_unenforced_hold:
                 self._pause_earlier_job(job, run, time_ms)
                 continue
-            if job.is_held and not job.query:
+            if (job.is_held or job.deficit_rho_units) and not job.query:
                 self._pause_held_job(job, run, time_ms)
                 continue
             try:
@@ -124,14 +125,9 @@ class Coordinator:
             )
 
     def _pause_held_job(self, job: Job, run: _JobRun, time_ms: int) -> None:
-        """A held job does not expire, because its researcher may not know of the restore."""
+        """A held job does not expire, because its researcher may not know of the fault."""
         run.unpaused_ms = self._ledger.now_ms
-        action = "continue" if job.rules.has_outage_limits else "cancel"
-        reason = (
-            "the ledger was restored from a backup or an old disk, which may lack later "
-            "revocations and charges; once the administrator has checked that, run "
-            f"`choiceledger job {action} {get_chosen_id(job.job_id)}`"
-        )
+        reason = _describe_hold(job)
         if not job.is_queued and job.reason != reason:
             run.pipeline.propose_entry(entries.JobPaused(job.job_id, reason, time_ms))
 
@@ -179,3 +175,21 @@ class Coordinator:
         if time_ms is not None and time_ms < job.paused_at_ms:
             return now_ms > run.unpaused_ms + timeout_ms  # The clocks were ahead at the pause.
         return time_ms is not None and time_ms > job.paused_at_ms + timeout_ms
+
+
+def _describe_hold(job: Job) -> str:
+    action = "continue" if job.rules.has_outage_limits else "cancel"
+    reason = f"run `choiceledger job {action} {get_chosen_id(job.job_id)}`"
+    if job.is_held:
+        reason = (
+            "the ledger was restored from a backup or an old disk, which may lack later "
+            f"revocations and charges; once the administrator has checked that, {reason}"
+        )
+    if job.deficit_rho_units:
+        rho_units = job.spent_rho_units + job.remaining_rho_units + job.deficit_rho_units
+        epsilon = convert_rho_units_to_epsilon(rho_units, job.submission.delta)
+        reason += (
+            " to repeat a paid query that a fault has made void, which raises the job's epsilon "
+            f"to at most {epsilon:.3g}"
+        )
+    return reason

@@ -225,10 +225,6 @@ class QueryPipeline:
 
         A batch opens one query, because a revocation waits while earlier entries are applied.
         """
-        if job.remaining_rho_units <= 0:
-            reason = "void results used up the job's privacy budget"
-            self.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
-            return
         max_depth = min(self._target_depth, self._ledger.state.jobs.compute_query_limit(job))
         if depth >= max_depth or not self._fleet.is_roster_stable:
             return

@@ -149,7 +149,6 @@ class PlannerCache:
             opened = decode_entry(opening.payload)
             committed = decode_entry(self._ledger.read_entry(step.committed_index).payload)
             assert isinstance(opened, QueryOpened) and isinstance(committed, StepCommitted)
-            remaining_rho_units = job.submission.rho_units - step.spent_rho_units
             result = _create_result(
                 opened,
                 committed.sums,
@@ -157,7 +156,7 @@ class PlannerCache:
                 step,
                 step.node_count,
                 step.accepted_index,
-                remaining_rho_units,
+                step.remaining_rho_units,
             )
             self._send_step(job, opening.index, opening.hash, result, committed.sums)
         return progress.result

@@ -60,6 +60,13 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             "The result describes the residents and diaries of its last step, and the intervals "
             "allow for earlier measurements. Repeat the job if they are too wide"
         )
+    # A fit's search queries cost less than a hundredth each, and their loss does not show.
+    void_share = 1 - job.coverage.rho_units / job.steps[-1].spent_rho_units
+    if void_share * job.steps[-1].spent_rho_units > job.submission.rho_units / 100:
+        warnings.append(
+            f"{void_share:.0%} of what the job has spent went to queries that a fault made void. "
+            "The intervals allow for the noise of the other queries"
+        )
     outage_share = max(step.imbalance.outage_share for step in job.steps)
     if (share := job.coverage.max_unreachable_share) > tolerance:
         warnings.append(
