@@ -325,6 +325,4 @@ class PromiseChecker:
         candidates = query.entry.plan.get_candidates()[:, 0]
         require(candidates[0] == job.incumbent, "P2: a step does not start at the incumbent")
         job.incumbent = candidates[step.accepted_index]
-        # A flip in a planner's input passes its check if it changes a sum by under half a unit.
-        error = abs(step.estimate.statistics["total"][0] - job.total)
-        require(error <= self.counts["bit_flips"] / 2, "P2: the planner diverged")
+        require(step.estimate.statistics["total"][0] == job.total, "P2: the planner diverged")

@@ -215,3 +215,16 @@ def test_paid_query_waits_for_the_only_other_holder_of_a_key():
         assert not system.list_entries(entries.QueryVoided)
         absent.resume()
         finish_job(system, job)
+
+
+def test_planner_rejects_a_flip_in_the_lowest_bit_of_a_sum():
+    def flip_lowest_bit(sums, _random):
+        return (sums.view(np.int64) ^ 1).view(np.float64)
+
+    system = start_system()
+    with (
+        mock.patch.object(bit_flips, "flip_bit", flip_lowest_bit),
+        arm_flips(system, "leader: planner's input", Random(0), 1, 0, system.find_leader().name),
+    ):
+        finish_job(system, submit_job(system))
+    assert list_faults(system) == [(system.find_leader().name, FaultKind.LEADER)]

@@ -86,12 +86,17 @@ class PlannerWorker:
 
 
 def _has_intact_sums(request: PlanRequest) -> bool:
-    """Released sums are far below 2**51, so rounding recovers their integers exactly."""
+    """Released sums are far below 2**51, so rounding recovers their integers exactly.
+
+    A flip in a sum's low bits leaves its integer intact, so the sum must also be that multiple.
+    """
     if not isinstance(result := request.update, StepResult) or request.checksum is None:
         return True
+    unit = result.plan.clip_norm / QUANTIZED_NORM
     with np.errstate(all="ignore"):
-        words = np.rint(result.sums / (result.plan.clip_norm / QUANTIZED_NORM)).astype(np.int64)
-    return compute_checksum(words, result.cohort_size) == request.checksum
+        words = np.rint(result.sums / unit).astype(np.int64)
+    is_on_grid = np.array_equal(unit * words, result.sums)
+    return is_on_grid and compute_checksum(words, result.cohort_size) == request.checksum
 
 
 def _validate_record(record: _Record) -> _Record:
