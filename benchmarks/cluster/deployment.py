@@ -13,7 +13,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.cluster.tracing import start_traced_processes
+from benchmarks.cluster.tracing import start_production_processes
 from choiceledger.client.client import Client
 from choiceledger.consensus.entries import Member
 from choiceledger.simulation.cluster import Cluster, Workload, create_cluster
@@ -37,9 +37,7 @@ cluster_argument = click.argument("directory", type=click.Path(path_type=Path))
 preset_option = click.option("--preset", type=click.Choice(list(PRESETS)), default="metro")
 residents_option = click.option("--residents", "resident_count", type=int)
 nodes_option = click.option("--nodes", "node_count", type=int)
-trace_option = click.option(
-    "--trace", "is_traced", is_flag=True, help="Run production nodes, and trace every query."
-)
+trace_option = click.option("--trace", "is_traced", is_flag=True, help="Trace every query.")
 
 
 @click.group(help=__doc__)
@@ -103,7 +101,7 @@ def start_servers(directory, host, is_traced):
         relay_names = [name for name in names if cluster.processes[name].role == Role.RELAY]
         for name in relay_names:
             cluster.restore_credentials(name)
-        start_traced_processes(cluster, relay_names)
+        start_production_processes(cluster, relay_names, is_traced)
     start_processes(cluster, names, click.echo)
 
 
@@ -121,7 +119,7 @@ def start_servers(directory, host, is_traced):
 def start_nodes(
     directory, machine_index, machine_count, preset, seed, allowance_factor, is_traced, **sizes
 ):
-    """Generate, import and start this machine's share of the nodes."""
+    """Generate, import and start this machine's share of the nodes, as production nodes."""
     from choiceledger.node.scoring.warm_up import preload_node
     from choiceledger.simulation.population_files import import_nodes, read_population
     from choiceledger.simulation.synthetic.synth import write_population
@@ -134,14 +132,11 @@ def start_nodes(
         spec = dataclasses.replace(spec, epsilon=spec.epsilon * allowance_factor)
         write_population(spec, seed, population_directory, range(start, stop))
     names = [format_node_name(index) for index in range(start, stop)]
-    if is_traced:
-        for name in names:
-            cluster.restore_credentials(name)
-        import_nodes(cluster, read_population(population_directory), names)
-        preload_node()  # Otherwise every node would compile the kernels.
-        start_traced_processes(cluster, names)
-    else:
-        start_processes(cluster, names, click.echo)
+    for name in names:
+        cluster.restore_credentials(name)
+    import_nodes(cluster, read_population(population_directory), names)
+    preload_node()  # Otherwise every node would compile the kernels.
+    start_production_processes(cluster, names, is_traced)
     if machine_index == 0:
         publish_first_dictionary(cluster)
 

@@ -1,4 +1,4 @@
-"""Runs a production node or a relay that records when each query passes it, for time_table.py.
+"""Runs a production node or a relay, and can record when each query passes it, for time_table.py.
 
 The traces show how long the real work on a node's diaries takes, so use synthetic diaries only.
 Every time is in seconds on the wall clock of its own machine.
@@ -27,14 +27,15 @@ def get_trace_directory(cluster):
     return cluster.directory / "traces"
 
 
-def start_traced_processes(cluster, names):
-    """Start the named nodes or relays, and the sampler of this machine's processors."""
+def start_production_processes(cluster, names, is_traced):
+    """Start the named nodes or relays. Tracing also samples this machine's processors."""
     get_trace_directory(cluster).mkdir(exist_ok=True)
-    for name in [*names, MACHINE_NAME]:
+    for name in [*names, *[MACHINE_NAME] * is_traced]:
         if not cluster.get_pid_file(name).find_process():
             with cluster.get_log_path(name).open("ab") as log:
                 process = subprocess.Popen(
-                    [sys.executable, "-m", __spec__.name, cluster.directory, name],
+                    [sys.executable, "-m", __spec__.name, cluster.directory, name]
+                    + ["--trace"] * is_traced,
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
@@ -59,11 +60,17 @@ def wrap_function(owner, name):
     return install_wrapper
 
 
-def run_traced_node(cluster, name, record_event):
-    from choiceledger.node.core import NodeCore
+def run_production_node(cluster, name):
     from choiceledger.node.process import run_node
-    from choiceledger.node.scoring import padding
     from choiceledger.simulation.presence import PresenceModel
+
+    presence = PresenceModel(cluster.workload.offline_fraction).sample_presence
+    run_process(run_node(cluster.get_data_directory(name), presence=presence))
+
+
+def trace_node(record_event):
+    from choiceledger.node.core import NodeCore
+    from choiceledger.node.scoring import padding
 
     query_indices = {}
 
@@ -102,8 +109,6 @@ def run_traced_node(cluster, name, record_event):
     wrap_function(padding.PaddedSource, "_measure_budget")(
         functools.partial(record_cpu_time, "calibration")
     )
-    presence = PresenceModel(cluster.workload.offline_fraction).sample_presence
-    run_process(run_node(cluster.get_data_directory(name), presence=presence))
 
 
 def run_traced_relay(cluster, name, record_event):
@@ -139,13 +144,16 @@ def sample_processors(record_event):
 @click.command(help=__doc__)
 @click.argument("directory", type=click.Path(path_type=Path))
 @click.argument("name")
-def main(directory, name):
+@click.option("--trace", "is_traced", is_flag=True)
+def main(directory, name, is_traced):
     cluster = Cluster.load(directory)
     record_event = functools.partial(write_event, get_trace_directory(cluster) / f"{name}.csv")
     if name == MACHINE_NAME:
         sample_processors(record_event)
     elif cluster.processes[name].role == Role.NODE:
-        run_traced_node(cluster, name, record_event)
+        if is_traced:
+            trace_node(record_event)
+        run_production_node(cluster, name)
     else:
         run_traced_relay(cluster, name, record_event)
 
