@@ -118,193 +118,61 @@ Each entry records a design decision, the options and their measurements. Figure
 
 ## Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test. The README lists those that are [still open](../README.md#known-issues).
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The manual lists those that are [still open](../docs/known-issues.md).
 
-- [One absent operator blocks recovery after a majority was down](bug-absent-operator-blocks-recovery.md)
-- [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
-- [Stray quotation marks in adjacent rows lost a trip](bug-adjacent-quotes-in-padded-row-lose-trip.md)
-- [The advised `--append` stored earlier weeks twice](bug-advised-append-doubles-stored-weeks.md)
-- [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
-- [Analyses of a fit with an optional column skipped the count of 500](bug-analyses-skip-minimum-count.md)
-- [An appraisal's interval missed if a column had no range](bug-appraisal-without-range.md)
-- [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
-- [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
-- [`audit queries --node` omitted a moved resident's earlier queries](bug-audit-hides-moved-resident.md)
-- [The audit's list of queries understated a job's cost](bug-audit-omits-minimum-charge.md)
-- [A binary model skipped the count of 500](bug-binary-model-minimum-count.md)
-- [Trips without coordinates escaped the limit on incomplete trips](bug-blank-coordinates-have-no-limit.md)
-- [One blank departure changed other residents' periods](bug-blank-departure-changes-other-trips.md)
-- [TRUE and 1 did not match the label yes](bug-boolean-spellings-miss-category.md)
+### `model/` and `likelihood/`
+
+- [Unlisted pairs of coefficients were correlated, depending on their order](bug-correlation-depends-on-parameter-order.md)
+- [A fixed threshold made an identified model look unidentified](bug-fixed-parameter-falsely-unidentified.md)
+- [A portable kernel cache gave wrong likelihoods on another processor](bug-generic-cache-lane-mismatch.md)
+- [No data node started with the stated minimum Numba](bug-minimum-numba-cannot-compile.md)
+- [The upgrade changed the ratios and exports of a finished fit](bug-old-correlated-fit-reinterpreted.md)
+- [Error components with one standard deviation were refused as unidentified](bug-shared-error-component-refused.md)
+- [A column read as 0 where an unrelated alternative was unavailable](bug-shared-feature-zeroed.md)
+- [A fit converged where most residents' utilities were undefined](bug-undefined-utility-drops-residents.md)
+
+### `dictionary/`
+
+- [An earlier fit was applied to a column in another unit](bug-changed-unit.md)
+- [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
+- [A date in a filter silently matched no trip](bug-date-literal-matches-nothing.md)
+- [A drafted dictionary missed a file in miles](bug-draft-misses-miles.md)
+- [A local cluster's draft publishes labels and ranges of its diaries (partly open)](bug-draft-publishes-diary-values.md)
+- [Dates from 1966 to 1973 were refused](bug-early-date-refused.md)
+- [A weight above the dictionary's maximum became 0](bug-lowered-weight-maximum-drops-residents.md)
+- [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
+- [A no-service code made a small cohort's fit take the count of 500](bug-no-service-code-fails-small-cohort.md)
+- [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
+- [A fare scenario created transit service](bug-scenario-creates-service.md)
+- [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
+- [A misspelt label gave a wrong surplus](bug-surplus-unknown-label.md)
+- [A no-service code passed `time_transit > 60`](bug-unavailable-code-compares-as-infinity.md)
+- [An optional column with a no-service code removed trips from models that did not read it](bug-unread-optional-column-drops-trips.md)
+- [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
+
+### `estimation/`
+
 - [Bounds that spoiled a fit](bug-bounds-in-fits.md)
 - [The information test rejects true maxima of Box-Cox terms](bug-box-cox-maximum-rejected.md)
 - [Fits that spend their budget without an estimate](bug-budget-spent-on-marginal-fits.md)
-- [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
 - [The clipped mean's cap made large fits repeat their Hessians](bug-cap-repeats-hessians.md)
-- [A weighted `calibrate` accepted a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)
-- [A weighted `calibrate` withheld reachable targets after the charge](bug-calibrate-withheld-reachable-target.md)
-- [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
-- [A calibration missed its targets after a late departure](bug-calibration-after-departure.md)
-- [A calibration dropped the widening of skewed parameters](bug-calibration-drops-skew.md)
-- [A calibration returned a model for targets that two modes could not reach together](bug-calibration-joint-targets.md)
-- [A calibration passed unreachable joint targets, and withheld reachable ones](bug-calibration-overlapping-availabilities.md)
-- [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)
-- [One accepted fit held every node, also after its cancellation](bug-cancelled-fit-blocks-nodes.md)
-- [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
 - [`pooled --epsilon` ended in a traceback beside an undefined utility](bug-capped-fit-crosses-domain.md)
-- [An earlier fit was applied to a column in another unit](bug-changed-unit.md)
-- [A job that failed lost the step that it had just paid for](bug-charge-without-step.md)
-- [The history checker took a brief change of relays for a violation](bug-checker-misses-brief-relay-change.md)
-- [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
-- [The Python client's standard errors omitted the widening for skew](bug-client-errors-omit-skew.md)
-- [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
-- [`compare` counted long diaries twice](bug-compare-counts-long-diaries-twice.md)
-- [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
-- [`compare` missed a restriction on a multiplier, and trusted a Wald test at a bound](bug-compare-multipliers-and-bounds.md)
-- [`compare` gave no Wald test for a second multiplier](bug-compare-second-multiplier.md)
-- [`compare` lost its Wald test to a bound of an untested parameter](bug-compare-untested-bound.md)
-- [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
-- [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
-- [One of two simultaneous submissions of a job ID was refused](bug-concurrent-job-identifier-rejected.md)
-- [`job continue` straight after `job limits` excluded no node](bug-continue-after-limits.md)
-- [A restored job failed ten minutes after `job continue`](bug-continued-job-expires.md)
-- [A file of corrected rows without identifiers added them as new trips](bug-corrected-rows-added-as-trips.md)
-- [Unlisted pairs of coefficients were correlated, depending on their order](bug-correlation-depends-on-parameter-order.md)
-- [Three credential commands misled their user](bug-credential-commands.md)
-- [A crowded core showed a node's number of trips](bug-crowded-core-shows-trip-total.md)
-- [A damaged backup was restored and called verified](bug-damaged-backup-restored.md)
-- [A damaged epoch key voided charged queries](bug-damaged-epoch-key-voids-queries.md)
-- [A damaged store did not stop its node](bug-damaged-store-keeps-running.md)
-- [A date in a filter silently matched no trip](bug-date-literal-matches-nothing.md)
-- [Whether a node declines a job depended on one diary](bug-decline-reveals-diary-length.md)
-- [A large `tabulate` job missed after a departure](bug-departure-between-table-groups.md)
-- [One diary could change a node's capacity](bug-diary-changes-capacity.md)
-- [A displaced job that was submitted not to queue failed](bug-displaced-job-fails.md)
 - [A missing region far from everyone else biased a result](bug-distant-region.md)
-- [Operators whose states diverged did not notice](bug-divergence-unnoticed.md)
 - [Constants without an optimum cost the other estimates](bug-diverging-constants-cost-estimates.md)
-- [Beside a rare class, the common class's interval missed](bug-dominant-class-interval.md)
-- [A drafted dictionary missed a file in miles](bug-draft-misses-miles.md)
-- [A local cluster's draft publishes labels and ranges of its diaries (partly open)](bug-draft-publishes-diary-values.md)
-- [On Python 3.11.2, a client gave up after a dropped handshake](bug-dropped-handshake-on-early-python.md)
-- [Dates from 1966 to 1973 were refused](bug-early-date-refused.md)
-- [A week that equalled another was taken for a repeat](bug-equal-week-taken-for-repeat.md)
-- [Any rewrite returned an outdated store to queries](bug-erase-readmits-outdated-store.md)
-- [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
-- [An erased resident's page said that studies may count them](bug-erased-resident-shown-as-active.md)
-- [An expiry under another name was ignored](bug-expiry-column-ignored.md)
-- [Files were applied in another order than the given one](bug-explicit-file-order-reversed.md)
 - [`b * p * cost ** p` did not converge](bug-exponent-as-factor-never-converges.md)
-- [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
-- [A mean missed extreme values in long diaries](bug-extreme-values-in-long-diaries.md)
-- [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
-- [Noise gave a false warning about long diaries](bug-false-long-diary-warning.md)
-- [`tabulate count` warned that no dictionary applies](bug-false-no-dictionary-warning.md)
-- [A fast clock blocked a later recovery](bug-fast-clock-blocks-recovery.md)
-- [The error that stopped a server was not a log record](bug-fatal-error-not-json.md)
-- [A few renumbered trips without dates overwrote others](bug-few-renumbered-trips-overwrite.md)
 - [A finished fit whose result no command could read](bug-finished-fit-unreadable.md)
 - [A private fit gave a standard error to a nest parameter that no data identify](bug-fit-unidentified-nest-has-error.md)
 - [Intervals that missed because a fit stopped short](bug-fits-stop-short.md)
-- [A fixed threshold made an identified model look unidentified](bug-fixed-parameter-falsely-unidentified.md)
 - [A fixed `sigma` misplaced a lognormal coefficient](bug-fixed-sigma-start.md)
-- [One flipped bit gave an operator an earlier membership](bug-flipped-bit-shrinks-quorum.md)
-- [One valid forecast made the ledger fail its audit for ever](bug-forecast-breaks-audit.md)
-- [A returning operator overwrote its last committed entry](bug-fork-error-misses-last-commit.md)
-- [A forked child's client could deadlock](bug-forked-child-deadlocks.md)
-- [On a full copy-on-write disk, queries kept using a diary that could not be erased](bug-full-copy-on-write-disk.md)
-- [An erasure on a full disk left the diary's texts](bug-full-disk-erasure-keeps-text.md)
-- [A portable kernel cache gave wrong likelihoods on another processor](bug-generic-cache-lane-mismatch.md)
 - [A generous `max_weight` shrank the log-likelihood](bug-generous-max-weight.md)
-- [A group of outliers moved the optimum without a warning](bug-group-of-outliers-undetected.md)
 - [A scale for one group spent the budget without an estimate](bug-group-scale-fails.md)
-- [Half of an even number of operators could remove a mask](bug-half-of-the-operators-unmask.md)
-- [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
-- [A node's work on diaries shared its process with its links](bug-heartbeats-show-real-work.md)
-- [A phone file's stored departures were invisible, and broke other imports](bug-hidden-departure-column.md)
-- [Weekly files with household numbers in their identifiers overwrote each other](bug-household-trip-ids-overwrite.md)
-- [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
-- [Idle nodes declined ordinary analyses for lack of memory](bug-idle-node-declines-analyses.md)
-- [A longer export needed 3.6 times the store's size](bug-import-needs-more-space.md)
-- [Imports guessed whether a row without an identifier was a stored trip](bug-imports-guess-trip-identity.md)
-- [A return trip on the day of the last export stopped an import](bug-incremental-export-refused.md)
-- [Skims, outliers and OpenPATH: what remained of the reported limits](bug-input-limits-reviewed.md)
 - [An interaction near zero made a power fail](bug-interaction-of-a-power-fails.md)
-- [Missing or undefined values selected a few residents without the count of 500](bug-invalid-values-select-residents.md)
-- [Job identifiers revealed other researchers' jobs, and could not start with an underscore](bug-job-identifiers.md)
-- [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
-- [A killed backup or restore left a hidden copy of the ledger](bug-killed-backup-leaves-copy.md)
-- [A killed import left a hidden copy of private links](bug-killed-import-leaves-private-keys.md)
-- [A node that stopped during its start could not be restarted at once](bug-killed-shard-holds-lock.md)
-- [A label in another letter case stored a trip twice](bug-label-case-duplicates-trips.md)
-- [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
-- [A large node never returned after a restart](bug-large-node-cannot-restart.md)
-- [A large `tabulate` job missed after an import](bug-large-table-misses-after-import.md)
-- [Late copies of a write took effect](bug-late-copies-of-writes.md)
-- [A step's late count shows which nodes were slow](bug-late-count-shows-slow-nodes.md)
 - [A late departure missed a regional coefficient](bug-late-departure-regional-coefficient.md)
-- [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
-- [A late node held jobs again, and voided a query that it could not have seen](bug-late-node-repeats-hold.md)
-- [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
-- [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
 - [A bound against the true sign gave a local maximum](bug-local-maximum-at-bound.md)
-- [A date that was written as midnight with an offset passed for a departure time](bug-local-midnight-taken-for-departure.md)
-- [A surplus over a wide lognormal cost coefficient was half its value, with too narrow an interval](bug-lognormal-surplus.md)
-- [Queries dropped the trips before a diary's last 8,192](bug-long-diaries-truncated.md)
-- [A long file's trip column was lost unless the chosen row held it](bug-long-trip-column-lost.md)
-- [A long trip in two files lost a mode or vanished](bug-long-trip-split-across-files.md)
-- [A weight above the dictionary's maximum became 0](bug-lowered-weight-maximum-drops-residents.md)
-- [Made-up keys ended revocations before enrolment](bug-made-up-keys-block-revocations.md)
-- [One malformed request ended an HTTP process](bug-malformed-target-kills-http-process.md)
-- [Two means of one column were refused as given twice](bug-means-over-two-ranges.md)
-- [No data node started with the stated minimum Numba](bug-minimum-numba-cannot-compile.md)
-- [The lowest permitted dependencies did not run](bug-minimum-shapely-cannot-import.md)
-- [A missing-value code skipped the trip of that number](bug-missing-code-skips-trip-number.md)
-- [A mapping's missing-value codes blanked stored values](bug-missing-codes-blank-stored-values.md)
-- [Numeric missing-value codes were stored as labels](bug-missing-codes-ignored-in-text.md)
-- [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
-- [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
-- [An interruption or an erasure left residents without trips behind in a move](bug-move-depends-on-remaining-trips.md)
-- [A move hid changed diaries from a paused fit](bug-move-hides-changed-diaries.md)
-- [Moves between nodes lost diaries, used backups, enrolled erased residents and stopped running nodes](bug-moves-lack-lineage.md)
-- [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
-- [A nested logit's calibration had far too wide errors](bug-nested-calibration-too-wide.md)
-- [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
-- [A stream of new jobs starved another researcher's fit](bug-new-jobs-starve-running-job.md)
-- [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)
-- [New skims or a new mapping stored trips without identifiers twice](bug-new-skims-duplicate-trips.md)
-- [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
-- [A no-service code made a small cohort's fit take the count of 500](bug-no-service-code-fails-small-cohort.md)
-- [Nodes' memory grew over back-to-back fits (bounded)](bug-node-memory-grows.md)
-- [Noise exempted an unreachable joint target from the test](bug-noise-exempts-joint-target.md)
 - [Noise let wrong fits pass the information test](bug-noise-passes-information-test.md)
-- [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
-- [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
-- [An earlier release's record of the trip capacity stopped imports](bug-old-capacity-file-blocks-import.md)
-- [The upgrade changed the ratios and exports of a finished fit](bug-old-correlated-fit-reinterpreted.md)
-- [An old job claimed that its intervals were widened](bug-old-job-outage-warning.md)
-- [The earlier release adopted new caches, and then restarted](bug-old-operator-adopts-new-caches.md)
-- [A forecast left out a fifth of the trips with no warning](bug-omitted-trips-without-warning.md)
-- [A longer export of a one-day survey was refused](bug-one-day-diaries-refused.md)
-- [One fast clock set the ledger's time](bug-one-fast-clock.md)
-- [One node with an old disk let a query be released for a second cohort](bug-one-old-node-releases-second-cohort.md)
-- [One cell decided how a column was stored for everyone](bug-one-value-decides-column-kind.md)
-- [A change of operators, or a vouch, discarded a sealed query](bug-operator-change-fails-job.md)
-- [A flipped Parquet bit was read as a value, and four kinds of survey file were refused](bug-ordinary-survey-files.md)
-- [Some ordinary files were refused](bug-ordinary-files-refused.md)
-- [A regional outage hid in ordinary churn](bug-outage-amid-churn.md)
 - [An outage was measured against all residents](bug-outage-of-concentrated-information.md)
 - [A fit kept a Hessian from before a departure](bug-outdated-hessian.md)
-- [One accepted table stopped the ledger](bug-oversized-step.md)
-- [A padded cell hid a stray quotation mark](bug-padded-cell-hides-stray-quote.md)
-- [Weekly files numbered 001 or T1 overwrote each other](bug-padded-trip-numbers-overwrite.md)
-- [An open page never read the record again after the device's clock was corrected](bug-page-keeps-stale-clock-offset.md)
-- [A Parquet timestamp beyond 9999 gave a traceback](bug-parquet-far-timestamp-crashes.md)
-- [One long Parquet label exhausted the memory](bug-parquet-label-exhausts-memory.md)
-- [A waiting job did not notice expiries or enrolments](bug-paused-job-stale-counts.md)
-- [A frozen leader voided its sealed query](bug-paused-leader-voids-query.md)
-- [Both advised commands were wrong for overlapping phone exports](bug-phone-departures-date-no-trips.md)
-- [A 4 KB model took 1.8 GB to check](bug-plan-exhausts-operator.md)
 - [`plan` overstated the steps of a large fit](bug-plan-overstates-steps.md)
 - [`pooled` took a dip for a bell curve](bug-pooled-bell-curve-local-maximum.md)
 - [`pooled` doubled the standard error of an exponent](bug-pooled-exponent-error.md)
@@ -312,73 +180,53 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`pooled` crashed or stayed at its start on valid nonlinear models](bug-pooled-nonlinear-crash.md)
 - [`pooled` failed on a normal coefficient of an attribute of 99,999](bug-pooled-normal-coefficient-on-code.md)
 - [`pooled` reported an unidentified nest parameter as converged at 1](bug-pooled-unidentified-nest-converges.md)
-- [A fit pooled rounds over different populations](bug-population-changes.md)
 - [A small power of a cost that is often 0 failed in half of its fits](bug-power-of-cost-often-fails.md)
 - [Powers that the fit did not recognize](bug-power-spellings.md)
-- [One damaged file stopped all of a simulated host's nodes](bug-presence-file-stops-all-nodes.md)
-- [The public host name accepted TLS 1.2](bug-public-name-accepts-tls12.md)
-- [Queries used a diary after its erasure was confirmed](bug-queries-include-erased-diary.md)
-- [A ratio's simulation error was three times its interval's half-width](bug-ratio-simulation-error.md)
-- [A real value was stored as the dictionary's code](bug-real-values-read-as-codes.md)
-- [`consent verify` accepted receipts of expired and revoked operators](bug-receipt-ignores-certificate.md)
-- [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
-- [The history test timed out on overloaded cores](bug-recorder-backlog.md)
-- [A recovered node took both parts of a later split](bug-recovered-node-takes-second-split.md)
-- [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
-- [The saved keys were refused after a weekly import on an empty disk](bug-recovery-refused-after-weekly-import.md)
-- [A recovery in alphabetical order returned removed trips](bug-recovery-returns-removed-trips.md)
-- [A recovery trusted the modification times of copies](bug-recovery-trusts-copy-times.md)
-- [The check for redundant parameters held every operator for minutes](bug-redundancy-check-blocks-jobs.md)
 - [The allowance for an absent node depended on how dummies were coded](bug-reference-group.md)
-- [A refused vouch took effect later](bug-refused-vouch-takes-effect.md)
-- [Rejected submissions filled the log](bug-rejected-jobs-fill-log.md)
-- [A corrected mode without an identifier was stored as a second trip](bug-relabelled-trips-without-identifiers.md)
-- [A later not_a_trip row had no effect within one file](bug-relabelling-in-one-file-ignored.md)
-- [A relay that was cut off with a minority paused jobs](bug-relay-with-minority.md)
-- [An operator that was down at its removal kept its epoch key](bug-removed-operator-keeps-epoch-key.md)
-- [A renumbered week of mostly equal trips was taken for a longer export](bug-renumbered-week-taken-for-export.md)
-- [A repeated submission was refused after the dictionary changed](bug-repeated-submission-refused.md)
-- [Replay had not been compared across processor architectures](bug-replay-across-architectures.md)
-- [A replayed request blocked its signer's revocation](bug-replay-blocks-revocation.md)
-- [A mode's time was divided by another mode's cost](bug-report-divides-by-other-mode-cost.md)
-- [Notes and labels of reports and job lists were false](bug-report-notes.md)
-- [`job report --ratio` used the second fit](bug-report-ratio-uses-other-fit.md)
-- [A ratio to income was printed as a value of time](bug-report-takes-income-for-cost.md)
-- [A report converted a value of time with a later dictionary's units](bug-report-uses-later-units.md)
-- [One resident's link could fill every operator's disk](bug-resident-grants-fill-log.md)
-- [Three ordinary actions failed on the resident's page](bug-resident-page-small-failures.md)
-- [The resident's page showed an old consent as current](bug-resident-page-stale-consent.md)
-- [The resident's page omitted studies, and gave costs in epsilon](bug-resident-page-studies.md)
-- [The resident's page denied or hid an unconfirmed change](bug-resident-page-unconfirmed-change.md)
-- [One far expiry made node residents crash](bug-residents-export-crashes.md)
-- [Erased residents, and those of an empty node, stayed eligible](bug-residents-without-diaries.md)
-- [A node with a fixed capacity could not start on a full disk](bug-restart-on-full-disk-fails.md)
-- [Operators that were restored at other addresses never reached one another](bug-restore-at-new-addresses.md)
-- [A second restore keeps the abandoned history's epoch keys](bug-restore-reuses-epoch-key.md)
-- [Operators that were all restored recovered without a vouch](bug-restore-without-vouch.md)
-- [Restored jobs resumed by themselves](bug-restored-jobs-resume.md)
-- [A restored minority formed a second ledger](bug-restored-minority-forks.md)
-- [A parameter at a bound made harmless restrictions inaccurate](bug-restrict-blocked-by-bound.md)
-- [`job restrict --output` failed for correlated coefficients](bug-restrict-output-fails-if-correlated.md)
-- [`theta = 1` became 1.0000000000000002](bug-restrict-rounds-past-bound.md)
-- [`sd = 0.001` had four times the statistic of `sd = 0`](bug-restrict-sd-near-zero.md)
-- [An accurate restricted model could lie over a standard error from a refit](bug-restricted-model-accuracy.md)
-- [A restricted nonlinear model was marked accurate far from a refit](bug-restriction-leaves-curved-ridge.md)
-- [A cancelled dial ended a starting operator](bug-retired-address-crashes-operator.md)
-- [A return trip by another mode replaced the outbound trip](bug-return-trip-replaces-outbound.md)
-- [A returning operator put the vouched survivors back into recovery](bug-returning-operator-undoes-vouch.md)
-- [Files that numbered their trips anew overwrote each other](bug-reused-trip-ids-overwrite.md)
-- [Revoking a researcher started queued jobs at an earlier time](bug-revocation-uses-stale-time.md)
-- [A revocation got a receipt from a ledger that was rolled back](bug-revoke-accepts-rolled-back-ledger.md)
-- [One caller used up the rate limits of the others](bug-revoked-credential-blocks-others.md)
-- [A write could be reported as forbidden although it had taken effect](bug-revoked-credential-hides-write.md)
-- [A revoked name was served until its revocation was applied again](bug-revoked-name-served-before-replay.md)
 - [Rho-squared was many times its noise too high](bug-rho-squared-biased.md)
-- [A command run as root locked the service out](bug-root-command-locks-out-service.md)
-- [Forecasts omitted the error of sampling long diaries](bug-sampled-long-diaries.md)
 - [`exp(mu) * (V)` and `(V) / scale` spent their budget](bug-scale-factor-never-converges.md)
-- [A fare scenario created transit service](bug-scenario-creates-service.md)
-- [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
+- [Intervals missed where a few parameters held the scores' tail](bug-tail-in-few-parameters.md)
+- [Perfect prediction and a duplicated column passed for converged](bug-unidentified-parameters-converge.md)
+- [Nonlinear terms without a transform spent their budget](bug-unmatched-terms-never-converge.md)
+- [A start that was ten times too large gave a wrong, converged logit](bug-warm-start-saturates.md)
+- [A weak nest or nonlinear term cost every other estimate](bug-weak-term-costs-other-estimates.md)
+- [A weighted fit's log-likelihood had the wrong scale](bug-weighted-likelihood-scale.md)
+- [A weighted nested logit was refuted as a ridge](bug-weighted-nest-refuted.md)
+- [Nonlinear fits that converged on the wrong branch](bug-wrong-branch.md)
+
+### `tasks/`
+
+- [Analyses of a fit with an optional column skipped the count of 500](bug-analyses-skip-minimum-count.md)
+- [An appraisal's interval missed if a column had no range](bug-appraisal-without-range.md)
+- [A binary model skipped the count of 500](bug-binary-model-minimum-count.md)
+- [A weighted `calibrate` accepted a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)
+- [A weighted `calibrate` withheld reachable targets after the charge](bug-calibrate-withheld-reachable-target.md)
+- [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
+- [A calibration missed its targets after a late departure](bug-calibration-after-departure.md)
+- [A calibration dropped the widening of skewed parameters](bug-calibration-drops-skew.md)
+- [A calibration returned a model for targets that two modes could not reach together](bug-calibration-joint-targets.md)
+- [A calibration passed unreachable joint targets, and withheld reachable ones](bug-calibration-overlapping-availabilities.md)
+- [`compare` counted long diaries twice](bug-compare-counts-long-diaries-twice.md)
+- [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
+- [`compare` missed a restriction on a multiplier, and trusted a Wald test at a bound](bug-compare-multipliers-and-bounds.md)
+- [`compare` gave no Wald test for a second multiplier](bug-compare-second-multiplier.md)
+- [`compare` lost its Wald test to a bound of an untested parameter](bug-compare-untested-bound.md)
+- [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
+- [A large `tabulate` job missed after a departure](bug-departure-between-table-groups.md)
+- [Beside a rare class, the common class's interval missed](bug-dominant-class-interval.md)
+- [A mean missed extreme values in long diaries](bug-extreme-values-in-long-diaries.md)
+- [Noise gave a false warning about long diaries](bug-false-long-diary-warning.md)
+- [One valid forecast made the ledger fail its audit for ever](bug-forecast-breaks-audit.md)
+- [A group of outliers moved the optimum without a warning](bug-group-of-outliers-undetected.md)
+- [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
+- [Missing or undefined values selected a few residents without the count of 500](bug-invalid-values-select-residents.md)
+- [A large `tabulate` job missed after an import](bug-large-table-misses-after-import.md)
+- [A surplus over a wide lognormal cost coefficient was half its value, with too narrow an interval](bug-lognormal-surplus.md)
+- [Two means of one column were refused as given twice](bug-means-over-two-ranges.md)
+- [A nested logit's calibration had far too wide errors](bug-nested-calibration-too-wide.md)
+- [Noise exempted an unreachable joint target from the test](bug-noise-exempts-joint-target.md)
+- [A forecast left out a fifth of the trips with no warning](bug-omitted-trips-without-warning.md)
+- [Forecasts omitted the error of sampling long diaries](bug-sampled-long-diaries.md)
 - [`screen` treated a parameter at its bound as free](bug-screen-active-bound.md)
 - [`screen` found false effects after the diaries had changed](bug-screen-changed-diaries.md)
 - [Screening reported coefficients many times too large](bug-screen-clip-bounds.md)
@@ -386,71 +234,261 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`screen` found false effects for a small, unusual subgroup at a small epsilon](bug-screen-small-subgroup-false-positive.md)
 - [`screen` found significant effects for an irrelevant term that only some trips have](bug-screen-subset-false-positive.md)
 - [`screen`'s intervals were three times too wide for a large model at a small epsilon](bug-screen-wide-intervals.md)
-- [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
-- [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
+- [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
+- [`--start-from` a failed calibration crashed the handler](bug-start-from-failed-calibration.md)
+- [A tiny range looked like an outage, and 150 labels were refused](bug-table-limits.md)
+- [A segment's count of trips could be 5 standard errors too low](bug-total-of-uncertain-factors.md)
+- [A calibration returned a model for an unreachable target](bug-unreachable-calibration-target.md)
+- [A high weight cap made values noisy although no weight was near it](bug-unused-weight-cap.md)
+- [A validation's p-value contradicted its interval](bug-validation-p-value-contradicts-interval.md)
+- [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
+
+### `consensus/`
+
+- [One absent operator blocks recovery after a majority was down](bug-absent-operator-blocks-recovery.md)
+- [A returning operator overwrote its last committed entry](bug-fork-error-misses-last-commit.md)
+- [A refused vouch took effect later](bug-refused-vouch-takes-effect.md)
+- [Operators that were all restored recovered without a vouch](bug-restore-without-vouch.md)
+- [A restored minority formed a second ledger](bug-restored-minority-forks.md)
+- [A returning operator put the vouched survivors back into recovery](bug-returning-operator-undoes-vouch.md)
 - [A second vouch for an older backup did not outrank the first](bug-second-vouch-not-counted.md)
-- [The test of a shared allowance had lost its lower bound](bug-shared-allowance-test-lost-its-bound.md)
-- [Error components with one standard deviation were refused as unidentified](bug-shared-error-component-refused.md)
-- [A column read as 0 where an unrelated alternative was unavailable](bug-shared-feature-zeroed.md)
-- [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)
+
+### `transport/`
+
+- [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
+- [On Python 3.11.2, a client gave up after a dropped handshake](bug-dropped-handshake-on-early-python.md)
+- [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
+- [A cancelled dial ended a starting operator](bug-retired-address-crashes-operator.md)
+
+### `ledger/`
+
+- [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
+- [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
+- [`audit queries --node` omitted a moved resident's earlier queries](bug-audit-hides-moved-resident.md)
+- [The audit's list of queries understated a job's cost](bug-audit-omits-minimum-charge.md)
+- [One of two simultaneous submissions of a job ID was refused](bug-concurrent-job-identifier-rejected.md)
+- [A restored job failed ten minutes after `job continue`](bug-continued-job-expires.md)
+- [A displaced job that was submitted not to queue failed](bug-displaced-job-fails.md)
+- [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
+- [A late node held jobs again, and voided a query that it could not have seen](bug-late-node-repeats-hold.md)
+- [A move hid changed diaries from a paused fit](bug-move-hides-changed-diaries.md)
+- [The earlier release adopted new caches, and then restarted](bug-old-operator-adopts-new-caches.md)
+- [A waiting job did not notice expiries or enrolments](bug-paused-job-stale-counts.md)
+- [A repeated submission was refused after the dictionary changed](bug-repeated-submission-refused.md)
+- [Replay had not been compared across processor architectures](bug-replay-across-architectures.md)
+- [Erased residents, and those of an empty node, stayed eligible](bug-residents-without-diaries.md)
+- [Revoking a researcher started queued jobs at an earlier time](bug-revocation-uses-stale-time.md)
+- [Operators on different Python versions derived different consent](bug-unicode-version-forks-state.md)
+
+### `operator/` and `relay/`
+
+- [A job that failed lost the step that it had just paid for](bug-charge-without-step.md)
+- [`job continue` straight after `job limits` excluded no node](bug-continue-after-limits.md)
+- [A damaged backup was restored and called verified](bug-damaged-backup-restored.md)
+- [A damaged epoch key voided charged queries](bug-damaged-epoch-key-voids-queries.md)
+- [Operators whose states diverged did not notice](bug-divergence-unnoticed.md)
+- [One flipped bit gave an operator an earlier membership](bug-flipped-bit-shrinks-quorum.md)
+- [Half of an even number of operators could remove a mask](bug-half-of-the-operators-unmask.md)
+- [A killed backup or restore left a hidden copy of the ledger](bug-killed-backup-leaves-copy.md)
+- [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
+- [An old job claimed that its intervals were widened](bug-old-job-outage-warning.md)
+- [One fast clock set the ledger's time](bug-one-fast-clock.md)
+- [One node with an old disk let a query be released for a second cohort](bug-one-old-node-releases-second-cohort.md)
+- [A change of operators, or a vouch, discarded a sealed query](bug-operator-change-fails-job.md)
+- [A regional outage hid in ordinary churn](bug-outage-amid-churn.md)
+- [One accepted table stopped the ledger](bug-oversized-step.md)
+- [A frozen leader voided its sealed query](bug-paused-leader-voids-query.md)
+- [A relay that was cut off with a minority paused jobs](bug-relay-with-minority.md)
+- [An operator that was down at its removal kept its epoch key](bug-removed-operator-keeps-epoch-key.md)
+- [Operators that were restored at other addresses never reached one another](bug-restore-at-new-addresses.md)
+- [A second restore keeps the abandoned history's epoch keys](bug-restore-reuses-epoch-key.md)
+- [Restored jobs resumed by themselves](bug-restored-jobs-resume.md)
+- [A command run as root locked the service out](bug-root-command-locks-out-service.md)
+- [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
+- [Five stalls without a known cause](bug-undiagnosed-stalls.md)
+- [During an upgrade, `job continue` needs an old operator](bug-upgrade-blocks-job-continue.md)
+- [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
+- [A worker's timeout only ever doubled](bug-worker-timeout-never-recovers.md)
+
+### `operator/http/`
+
+- [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)
+- [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
+- [An erased resident's page said that studies may count them](bug-erased-resident-shown-as-active.md)
+- [The error that stopped a server was not a log record](bug-fatal-error-not-json.md)
+- [Job identifiers revealed other researchers' jobs, and could not start with an underscore](bug-job-identifiers.md)
+- [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
+- [A step's late count shows which nodes were slow](bug-late-count-shows-slow-nodes.md)
+- [Made-up keys ended revocations before enrolment](bug-made-up-keys-block-revocations.md)
+- [One malformed request ended an HTTP process](bug-malformed-target-kills-http-process.md)
+- [An open page never read the record again after the device's clock was corrected](bug-page-keeps-stale-clock-offset.md)
+- [A 4 KB model took 1.8 GB to check](bug-plan-exhausts-operator.md)
+- [The public host name accepted TLS 1.2](bug-public-name-accepts-tls12.md)
+- [`consent verify` accepted receipts of expired and revoked operators](bug-receipt-ignores-certificate.md)
+- [The check for redundant parameters held every operator for minutes](bug-redundancy-check-blocks-jobs.md)
+- [Rejected submissions filled the log](bug-rejected-jobs-fill-log.md)
+- [A replayed request blocked its signer's revocation](bug-replay-blocks-revocation.md)
+- [One resident's link could fill every operator's disk](bug-resident-grants-fill-log.md)
+- [Three ordinary actions failed on the resident's page](bug-resident-page-small-failures.md)
+- [The resident's page showed an old consent as current](bug-resident-page-stale-consent.md)
+- [The resident's page omitted studies, and gave costs in epsilon](bug-resident-page-studies.md)
+- [The resident's page denied or hid an unconfirmed change](bug-resident-page-unconfirmed-change.md)
+- [A revocation got a receipt from a ledger that was rolled back](bug-revoke-accepts-rolled-back-ledger.md)
+- [One caller used up the rate limits of the others](bug-revoked-credential-blocks-others.md)
+- [A revoked name was served until its revocation was applied again](bug-revoked-name-served-before-replay.md)
+- [The status took a lost leader for lost relays](bug-status-without-leader.md)
+- [Long table descriptions made revocations fail](bug-table-parsing-blocks-revocations.md)
+- [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
+- [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
+- [Unread responses and unfinished headers took memory without a bound](bug-unread-responses-exhaust-memory.md)
+- [Withdrawals of made-up requests grew the log by 7 GB a day](bug-withdrawals-fill-log.md)
+
+### `node/`
+
+- [One accepted fit held every node, also after its cancellation](bug-cancelled-fit-blocks-nodes.md)
+- [A crowded core showed a node's number of trips](bug-crowded-core-shows-trip-total.md)
+- [A damaged store did not stop its node](bug-damaged-store-keeps-running.md)
+- [Whether a node declines a job depended on one diary](bug-decline-reveals-diary-length.md)
+- [One diary could change a node's capacity](bug-diary-changes-capacity.md)
+- [Any rewrite returned an outdated store to queries](bug-erase-readmits-outdated-store.md)
+- [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
+- [On a full copy-on-write disk, queries kept using a diary that could not be erased](bug-full-copy-on-write-disk.md)
+- [An erasure on a full disk left the diary's texts](bug-full-disk-erasure-keeps-text.md)
+- [A node's work on diaries shared its process with its links](bug-heartbeats-show-real-work.md)
+- [Idle nodes declined ordinary analyses for lack of memory](bug-idle-node-declines-analyses.md)
+- [A node that stopped during its start could not be restarted at once](bug-killed-shard-holds-lock.md)
+- [A large node never returned after a restart](bug-large-node-cannot-restart.md)
+- [Queries dropped the trips before a diary's last 8,192](bug-long-diaries-truncated.md)
+- [An interruption or an erasure left residents without trips behind in a move](bug-move-depends-on-remaining-trips.md)
+- [A stream of new jobs starved another researcher's fit](bug-new-jobs-starve-running-job.md)
+- [Nodes' memory grew over back-to-back fits (bounded)](bug-node-memory-grows.md)
+- [An earlier release's record of the trip capacity stopped imports](bug-old-capacity-file-blocks-import.md)
+- [Queries used a diary after its erasure was confirmed](bug-queries-include-erased-diary.md)
+- [A recovered node took both parts of a later split](bug-recovered-node-takes-second-split.md)
+- [A node with a fixed capacity could not start on a full disk](bug-restart-on-full-disk-fails.md)
 - [Offline residents without a history biased a result](bug-short-presence-history.md)
-- [The simulation vouched for any expired lease](bug-simulation-vouched-without-cause.md)
+- [After a split, one node took the other's residents without their diaries](bug-split-takes-residents-without-diaries.md)
+- [A takeover put diaries under the consent of other people with the same identifiers](bug-takeover-mixes-namesakes.md)
+- [An interrupted erasure could make the store unreadable](bug-torn-label-in-erasure.md)
+
+### `importer/`
+
+- [Stray quotation marks in adjacent rows lost a trip](bug-adjacent-quotes-in-padded-row-lose-trip.md)
+- [The advised `--append` stored earlier weeks twice](bug-advised-append-doubles-stored-weeks.md)
+- [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
+- [Trips without coordinates escaped the limit on incomplete trips](bug-blank-coordinates-have-no-limit.md)
+- [One blank departure changed other residents' periods](bug-blank-departure-changes-other-trips.md)
+- [TRUE and 1 did not match the label yes](bug-boolean-spellings-miss-category.md)
+- [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
+- [A file of corrected rows without identifiers added them as new trips](bug-corrected-rows-added-as-trips.md)
+- [A week that equalled another was taken for a repeat](bug-equal-week-taken-for-repeat.md)
+- [An expiry under another name was ignored](bug-expiry-column-ignored.md)
+- [Files were applied in another order than the given one](bug-explicit-file-order-reversed.md)
+- [A fast clock blocked a later recovery](bug-fast-clock-blocks-recovery.md)
+- [A few renumbered trips without dates overwrote others](bug-few-renumbered-trips-overwrite.md)
+- [A phone file's stored departures were invisible, and broke other imports](bug-hidden-departure-column.md)
+- [Weekly files with household numbers in their identifiers overwrote each other](bug-household-trip-ids-overwrite.md)
+- [A longer export needed 3.6 times the store's size](bug-import-needs-more-space.md)
+- [Imports guessed whether a row without an identifier was a stored trip](bug-imports-guess-trip-identity.md)
+- [A return trip on the day of the last export stopped an import](bug-incremental-export-refused.md)
+- [Skims, outliers and OpenPATH: what remained of the reported limits](bug-input-limits-reviewed.md)
+- [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
+- [A killed import left a hidden copy of private links](bug-killed-import-leaves-private-keys.md)
+- [A label in another letter case stored a trip twice](bug-label-case-duplicates-trips.md)
+- [A date that was written as midnight with an offset passed for a departure time](bug-local-midnight-taken-for-departure.md)
+- [A long file's trip column was lost unless the chosen row held it](bug-long-trip-column-lost.md)
+- [A long trip in two files lost a mode or vanished](bug-long-trip-split-across-files.md)
+- [The lowest permitted dependencies did not run](bug-minimum-shapely-cannot-import.md)
+- [A missing-value code skipped the trip of that number](bug-missing-code-skips-trip-number.md)
+- [A mapping's missing-value codes blanked stored values](bug-missing-codes-blank-stored-values.md)
+- [Numeric missing-value codes were stored as labels](bug-missing-codes-ignored-in-text.md)
+- [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
+- [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
+- [Moves between nodes lost diaries, used backups, enrolled erased residents and stopped running nodes](bug-moves-lack-lineage.md)
+- [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
+- [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)
+- [New skims or a new mapping stored trips without identifiers twice](bug-new-skims-duplicate-trips.md)
+- [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
+- [A longer export of a one-day survey was refused](bug-one-day-diaries-refused.md)
+- [One cell decided how a column was stored for everyone](bug-one-value-decides-column-kind.md)
+- [A flipped Parquet bit was read as a value, and four kinds of survey file were refused](bug-ordinary-survey-files.md)
+- [Some ordinary files were refused](bug-ordinary-files-refused.md)
+- [A padded cell hid a stray quotation mark](bug-padded-cell-hides-stray-quote.md)
+- [Weekly files numbered 001 or T1 overwrote each other](bug-padded-trip-numbers-overwrite.md)
+- [A Parquet timestamp beyond 9999 gave a traceback](bug-parquet-far-timestamp-crashes.md)
+- [One long Parquet label exhausted the memory](bug-parquet-label-exhausts-memory.md)
+- [Both advised commands were wrong for overlapping phone exports](bug-phone-departures-date-no-trips.md)
+- [A fit pooled rounds over different populations](bug-population-changes.md)
+- [A real value was stored as the dictionary's code](bug-real-values-read-as-codes.md)
+- [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
+- [The saved keys were refused after a weekly import on an empty disk](bug-recovery-refused-after-weekly-import.md)
+- [A recovery in alphabetical order returned removed trips](bug-recovery-returns-removed-trips.md)
+- [A recovery trusted the modification times of copies](bug-recovery-trusts-copy-times.md)
+- [A corrected mode without an identifier was stored as a second trip](bug-relabelled-trips-without-identifiers.md)
+- [A later not_a_trip row had no effect within one file](bug-relabelling-in-one-file-ignored.md)
+- [A renumbered week of mostly equal trips was taken for a longer export](bug-renumbered-week-taken-for-export.md)
+- [One far expiry made node residents crash](bug-residents-export-crashes.md)
+- [A return trip by another mode replaced the outbound trip](bug-return-trip-replaces-outbound.md)
+- [Files that numbered their trips anew overwrote each other](bug-reused-trip-ids-overwrite.md)
+- [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
+- [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)
 - [One cell of a skipped row kept other residents' removed trips](bug-skipped-row-keeps-other-trips.md)
 - [A skipped row removed the trip of another day that had its number](bug-skipped-row-removes-other-days-trip.md)
 - [A skipped row was stored if its resident had no other trip](bug-skipped-row-stored.md)
 - [An import could skip most of one mode's trips](bug-skipped-trips-of-one-mode.md)
-- [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
 - [A file of five corrections was refused](bug-small-corrections-refused.md)
-- [After a split, one node took the other's residents without their diaries](bug-split-takes-residents-without-diaries.md)
-- [`--start-from` a failed calibration crashed the handler](bug-start-from-failed-calibration.md)
-- [`status` took one operator's report for another's](bug-status-trusts-reused-address.md)
-- [The status took a lost leader for lost relays](bug-status-without-leader.md)
 - [A stray quotation mark dropped the following rows](bug-stray-quote-drops-rows.md)
-- [A misspelt label gave a wrong surplus](bug-surplus-unknown-label.md)
-- [A tiny range looked like an outage, and 150 labels were refused](bug-table-limits.md)
-- [Long table descriptions made revocations fail](bug-table-parsing-blocks-revocations.md)
-- [`job table --output` replaced a researcher's own file](bug-table-replaces-foreign-files.md)
-- [Intervals missed where a few parameters held the scores' tail](bug-tail-in-few-parameters.md)
-- [A takeover put diaries under the consent of other people with the same identifiers](bug-takeover-mixes-namesakes.md)
 - [The limit on texts counted the store](bug-text-limit-counts-store.md)
 - [Texts that spell one number merged two trips](bug-text-zones-merge-trips.md)
 - [08.45 was read as a fraction of a second](bug-time-of-day-misread.md)
-- [An interrupted erasure could make the store unreadable](bug-torn-label-in-erasure.md)
-- [A segment's count of trips could be 5 standard errors too low](bug-total-of-uncertain-factors.md)
 - [Identifiers that differ in letter case overwrote each other](bug-trip-id-case-overwrites.md)
 - [A respelled identifier stored a trip twice](bug-trip-id-spelling-duplicates-trips.md)
 - [An identifier's suffix was read as a UTC offset](bug-trip-id-suffix-read-as-offset.md)
 - [Two growing exports without identifiers were refused one at a time](bug-two-growing-exports-refused.md)
-- [A no-service code passed `time_transit > 60`](bug-unavailable-code-compares-as-infinity.md)
-- [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
-- [An unconfirmed removal left the operator's credential valid](bug-unconfirmed-removal-keeps-credential.md)
-- [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
-- [A fit converged where most residents' utilities were undefined](bug-undefined-utility-drops-residents.md)
-- [Five stalls without a known cause](bug-undiagnosed-stalls.md)
-- [Operators on different Python versions derived different consent](bug-unicode-version-forks-state.md)
-- [Perfect prediction and a duplicated column passed for converged](bug-unidentified-parameters-converge.md)
-- [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
-- [Nonlinear terms without a transform spent their budget](bug-unmatched-terms-never-converge.md)
-- [A calibration returned a model for an unreachable target](bug-unreachable-calibration-target.md)
-- [An optional column with a no-service code removed trips from models that did not read it](bug-unread-optional-column-drops-trips.md)
-- [Unread responses and unfinished headers took memory without a bound](bug-unread-responses-exhaust-memory.md)
-- [A high weight cap made values noisy although no weight was near it](bug-unused-weight-cap.md)
-- [During an upgrade, `job continue` needs an old operator](bug-upgrade-blocks-job-continue.md)
 - [A cell that was read differently stored its trip twice](bug-upgrade-duplicates-recoded-trips.md)
-- [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
 - [A valid note of two lines stopped an import](bug-valid-multiline-note-refused.md)
-- [A validation's p-value contradicted its interval](bug-validation-p-value-contradicts-interval.md)
-- [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
-- [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
-- [A start that was ten times too large gave a wrong, converged logit](bug-warm-start-saturates.md)
-- [A weak nest or nonlinear term cost every other estimate](bug-weak-term-costs-other-estimates.md)
 - [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)
-- [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
-- [A weighted fit's log-likelihood had the wrong scale](bug-weighted-likelihood-scale.md)
-- [A weighted nested logit was refuted as a ridge](bug-weighted-nest-refuted.md)
-- [Withdrawals of made-up requests grew the log by 7 GB a day](bug-withdrawals-fill-log.md)
-- [An expected error in a worker hung `multiprocessing.Pool`](bug-worker-error-hangs-pool.md)
-- [A worker's timeout only ever doubled](bug-worker-timeout-never-recovers.md)
-- [Nonlinear fits that converged on the wrong branch](bug-wrong-branch.md)
 - [A missing path in a later matrix of a sum was read as a time](bug-zero-in-later-skim.md)
 - [Trips got another zone's skim values](bug-zones-misidentified.md)
+
+### `client/` and `cli/`
+
+- [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
+- [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
+- [The Python client's standard errors omitted the widening for skew](bug-client-errors-omit-skew.md)
+- [Three credential commands misled their user](bug-credential-commands.md)
+- [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
+- [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
+- [`tabulate count` warned that no dictionary applies](bug-false-no-dictionary-warning.md)
+- [A forked child's client could deadlock](bug-forked-child-deadlocks.md)
+- [Late copies of a write took effect](bug-late-copies-of-writes.md)
+- [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
+- [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
+- [A ratio's simulation error was three times its interval's half-width](bug-ratio-simulation-error.md)
+- [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
+- [A mode's time was divided by another mode's cost](bug-report-divides-by-other-mode-cost.md)
+- [Notes and labels of reports and job lists were false](bug-report-notes.md)
+- [`job report --ratio` used the second fit](bug-report-ratio-uses-other-fit.md)
+- [A ratio to income was printed as a value of time](bug-report-takes-income-for-cost.md)
+- [A report converted a value of time with a later dictionary's units](bug-report-uses-later-units.md)
+- [A parameter at a bound made harmless restrictions inaccurate](bug-restrict-blocked-by-bound.md)
+- [`job restrict --output` failed for correlated coefficients](bug-restrict-output-fails-if-correlated.md)
+- [`theta = 1` became 1.0000000000000002](bug-restrict-rounds-past-bound.md)
+- [`sd = 0.001` had four times the statistic of `sd = 0`](bug-restrict-sd-near-zero.md)
+- [An accurate restricted model could lie over a standard error from a refit](bug-restricted-model-accuracy.md)
+- [A restricted nonlinear model was marked accurate far from a refit](bug-restriction-leaves-curved-ridge.md)
+- [A write could be reported as forbidden although it had taken effect](bug-revoked-credential-hides-write.md)
+- [`status` took one operator's report for another's](bug-status-trusts-reused-address.md)
+- [`job table --output` replaced a researcher's own file](bug-table-replaces-foreign-files.md)
+- [An unconfirmed removal left the operator's credential valid](bug-unconfirmed-removal-keeps-credential.md)
+- [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
+- [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
+
+### `simulation/` and the tests
+
+- [The history checker took a brief change of relays for a violation](bug-checker-misses-brief-relay-change.md)
+- [One damaged file stopped all of a simulated host's nodes](bug-presence-file-stops-all-nodes.md)
+- [The history test timed out on overloaded cores](bug-recorder-backlog.md)
+- [The test of a shared allowance had lost its lower bound](bug-shared-allowance-test-lost-its-bound.md)
+- [The simulation vouched for any expired lease](bug-simulation-vouched-without-cause.md)
+- [An expected error in a worker hung `multiprocessing.Pool`](bug-worker-error-hangs-pool.md)

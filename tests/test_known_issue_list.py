@@ -1,4 +1,4 @@
-"""The README lists exactly the tests that are expected to fail, and the journal all its entries."""
+"""The known issues list exactly the expected failures, and the journal all its entries."""
 
 import re
 import subprocess
@@ -8,10 +8,10 @@ from pathlib import Path
 ROOT = Path(__file__).parents[1]
 
 
-def test_readme_names_every_expected_failure_and_no_other_test():
+def test_known_issues_name_every_expected_failure_and_no_other_test():
     command = [sys.executable, "-m", "pytest", "--collect-only", "--quiet", "-m", "xfail"]
     output = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=True).stdout
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2]
+    section = (ROOT / "docs" / "known-issues.md").read_text()
     assert set(re.findall(r"`(test_\w+)`", section)) == set(re.findall(r"::(test_\w+)", output))
 
 
