@@ -1,4 +1,4 @@
-"""Measures private fits of nested, nonlinear and correlated models.
+"""Measures private fits of nested, nonlinear, correlated and latent class models.
 
     python -m benchmarks.accuracy.families --residents 50000 --seeds 40 [CASE...]
 
@@ -18,7 +18,8 @@ import numpy as np
 from benchmarks.accuracy.coverage import summarize_coverage
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.surveys import select_diaries
-from benchmarks.cases.families import FAMILIES
+from benchmarks.cases import families
+from benchmarks.cases.class_families import CLASS_FAMILIES
 from benchmarks.cases.survey_corpus import SURVEYS
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
 from choiceledger.estimation.inference.estimand import count_capped_residents
@@ -27,6 +28,7 @@ from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 
+FAMILIES = families.FAMILIES | CLASS_FAMILIES
 LONDON_HOUSEHOLD_COUNT = 5891
 # Each edit of a model file is a pattern and its replacement.
 _NEST = (

@@ -111,9 +111,9 @@ def test_invalid_model_gets_one_line_that_names_the_cause(old, new, expected):
 @pytest.mark.parametrize(
     ("alternative_count", "fixed_count", "random_count", "expected"),
     [
-        (16, 104, 12, None),
-        (1, 1, 0, "2 to 16 alternatives"),
-        (17, 1, 0, "2 to 16 alternatives"),
+        (32, 104, 12, None),
+        (1, 1, 0, "2 to 32 alternatives"),
+        (33, 1, 0, "2 to 32 alternatives"),
         (2, 105, 12, "1 to 128 parameters"),
         (2, 0, 13, "0 to 12 random"),
     ],

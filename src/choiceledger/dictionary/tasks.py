@@ -126,12 +126,19 @@ def check_units(
 def check_weight_level(
     model_text: str, dictionary: Dictionary | None, proposer: str | None = None
 ) -> None:
-    """Refuse a likelihood that needs one weight per resident, unless dictionary declares that."""
+    """Refuse a likelihood that needs one value per resident, unless dictionary declares that."""
     model = parse_model(model_text)
+    for name in (x for item in model.resident_expressions for x in iterate_column_names(item)):
+        if not (dictionary and get_column(name, dictionary).per_resident):
+            raise ModelError(
+                f"a class's membership reads {name!r}, which may differ between the trips of a "
+                "diary; if it never does, ask the administrator to set per_resident = true for it "
+                "in the data dictionary"
+            )
     if not model.weight_column or (model.has_trip_weights and proposer != "newton"):
         return
     if not (dictionary and get_column(model.weight_column, dictionary).per_resident):
-        subject = "a model with random coefficients"
+        subject = "a model with random coefficients" + " or classes" * (model.mixing == "discrete")
         if model.has_trip_weights:
             subject = f"the proposer {proposer!r}"
         raise ModelError(

@@ -29,11 +29,15 @@ from choiceledger.estimation.nonlinear.linear_search import (
     search_linear_parameters,
 )
 from choiceledger.estimation.nonlinear.near_rivals import reject_near_rivals
+from choiceledger.estimation.search.classes import (
+    add_class_table,
+    measure_model_scales,
+    search_classes,
+)
 from choiceledger.estimation.search.given_starts import check_given_start
 from choiceledger.estimation.search.ladders import create_null_parameters
 from choiceledger.estimation.search.optimizer import search_optimum
 from choiceledger.estimation.search.plain_annealing import run_plain_annealing
-from choiceledger.estimation.search.scaling import measure_scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.task import FitTask
 from choiceledger.estimation.tuning import TUNING
@@ -49,7 +53,7 @@ _TOO_NOISY = "too noisy to interpret: {}"
 
 def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     model = session.model
-    scales = yield from measure_scales(session, task)
+    scales = yield from measure_model_scales(session, task)
     if not (yield from check_usable_count(session, scales.active)):
         template = f"too few residents have usable trips: {SHORTFALL_REASON} (stopped early)"
         return diagnostics.create_failed_estimate(model, template)
@@ -66,6 +70,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         advice = diagnostics.advise_epsilon(session.context.rho_units, deficit)
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales = yield from check_given_start(session, scales)
+    scales, class_shares = yield from search_classes(session, task, scales)
     scales = yield from search_linear_parameters(session, scales)
     if session.atlas and session.atlas.is_undetected.any():
         # The driver runs the fit again, with the shapes of those terms held.
@@ -115,6 +120,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         statistics["log_likelihood_shortfall"] = inference.optimality_gap
     estimand = describe_estimand(capped_count)
     estimate = msgspec.structs.replace(estimate, statistics=statistics, estimand=estimand)
+    estimate = add_class_table(session, class_shares, estimate)
     return diagnostics.report_unusable_trips(estimate, releases["unusable"])
 
 

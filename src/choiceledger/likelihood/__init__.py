@@ -3,7 +3,9 @@
 import numpy as np
 
 from choiceledger.likelihood.interface import ResidentLikelihood
+from choiceledger.likelihood.mixture import MixtureLikelihood
 from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.families.latent_class import find_mixture
 from choiceledger.model.structure import Model
 
 
@@ -20,6 +22,9 @@ def create_likelihood(
     from choiceledger.likelihood.generic.evaluator import GenericLikelihood
     from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 
+    if mixture := find_mixture(model):
+        within = create_likelihood(mixture.class_model, diaries, generator)
+        return MixtureLikelihood(mixture, within, diaries)
     if uses_tuned_kernel(model):
         return LikelihoodEvaluator(model, diaries, generator)
     return GenericLikelihood(model, diaries, generator)

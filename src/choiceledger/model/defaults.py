@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +24,7 @@ class Defaults(NamedTuple):
 
 
 CORRELATION_DEFAULTS = Defaults("correlation", 0.0, -0.99, 0.99, 0.5, has_strict_bounds=True)
-_NEST_DEFAULTS = Defaults("nest", 0.8, MIN_NEST_PARAMETER, 1.0, 0.25, has_strict_bounds=True)
+NEST_DEFAULTS = Defaults("nest", 0.8, MIN_NEST_PARAMETER, 1.0, 0.25, has_strict_bounds=True)
 EXPONENT_LIMIT = 4.0
 _BOX_COX_DEFAULTS = Defaults("exponent", 1.0, -EXPONENT_LIMIT, EXPONENT_LIMIT, 0.25)
 # An exponent of 0 removes the factor, whatever the unit of its base.
@@ -34,14 +34,12 @@ _POSITIVE_DEFAULTS = Defaults("coefficient", 1.0)
 _COST_START = -0.05
 
 
-def find_defaults(
-    alternatives: Sequence[Alternative], nest_parameter_names: Collection[str]
-) -> dict[str, Defaults]:
+def find_defaults(alternatives: Sequence[Alternative]) -> dict[str, Defaults]:
     """Return the defaults by coefficient name, for those whose role implies any."""
     terms = [item.nonlinear_term for item in alternatives if item.nonlinear_term]
     defaults = dict(_find_multipliers(alternatives)) if terms else {}
     defaults.update(pair for term in terms for pair in _find_arguments(term))
-    return defaults | dict.fromkeys(nest_parameter_names, _NEST_DEFAULTS)
+    return defaults
 
 
 def match_exponent(expression: Expression) -> str | None:

@@ -25,7 +25,8 @@ from choiceledger.model.expressions import (
     match_service_test,
 )
 from choiceledger.model.families.correlated import compute_coefficients
-from choiceledger.model.families.nested import compute_log_probabilities
+from choiceledger.model.families.interface import LOGIT
+from choiceledger.model.families.latent_class import find_mixture
 from choiceledger.model.families.nonlinear import evaluate_term
 from choiceledger.model.formulas import UNAVAILABLE_UTILITY, apply_to_parameters, compute_softmax
 from choiceledger.model.structure import Model
@@ -62,6 +63,8 @@ class TripPredictions:
             (set_count, draw_count or 1, trip_count).
         coefficients: by name, the values at those draws. They broadcast to that shape.
         evaluators: by scenario, a function that evaluates an expression of its columns.
+        class_shares: if the draws are latent classes, their probabilities by scenario, in the shape
+            of the logsums.
     """
 
     probabilities: Array
@@ -69,6 +72,17 @@ class TripPredictions:
     logsums: Sequence[Array]
     coefficients: Mapping[str, Array]
     evaluators: Sequence[_Evaluator]
+    class_shares: Sequence[Array] = ()
+
+    def average_draws(self, values: Array) -> Array:
+        """Reduce values, shape (set_count, draw_count, trip_count), by the recorded classes."""
+        return _average_draws(values, self.class_shares[:1])
+
+
+def _average_draws(values: Array, class_shares: Sequence[Array]) -> Array:
+    """The last of class_shares, if there is any, weights the second axis from the end."""
+    means: Array = (values * class_shares[-1]).sum(-2) if class_shares else values.mean(-2)
+    return means
 
 
 class ChoicePredictor:
@@ -82,6 +96,7 @@ class ChoicePredictor:
         fixed_conditions: bool = False,
     ) -> None:
         self._model, self._terms = model, build_terms(model)
+        self._mixture = find_mixture(model)
         self._scenarios, self._fixed_conditions = scenarios, fixed_conditions
         self._other_conditions = [
             _remove_service_tests(item.available or ONE) for item in model.alternatives
@@ -114,7 +129,7 @@ class ChoicePredictor:
             (item.conditions != 0) | (evaluator.select_scenario({})(condition) == 0)
             for item, condition in zip(recorded, self._other_conditions, strict=True)
         ]
-        probabilities, is_defined, logsums, evaluators = [], [], [], []
+        probabilities, is_defined, logsums, evaluators, class_shares = [], [], [], [], []
         for scenario, changed_indexes in zip(self._scenarios, self._changed_indexes, strict=True):
             alternatives, evaluate = list(recorded), evaluator.select_scenario(scenario)
             for index in changed_indexes:
@@ -130,20 +145,37 @@ class ChoicePredictor:
                 )
             utilities = np.array(np.broadcast_arrays(*(item.utilities for item in alternatives)))
             shares, logsum = self._compute_shares(utilities, coefficients)
-            probabilities.append(flush_to_zero(shares.mean(axis=2), _PROBABILITY_RESOLUTION))
+            flags = [item.is_defined for item in alternatives]
+            if self._mixture:
+                values = np.array([*map(evaluate, self._model.resident_expressions)])
+                features = clip_values(values, -MAX_FEATURE_MAGNITUDE, MAX_FEATURE_MAGNITUDE)
+                flags += list(features == values)
+                logarithms = self._mixture.compute_log_shares(parameters, features.T)
+                class_shares.append(apply_operator("exp", logarithms).transpose(2, 0, 1))
+            means = _average_draws(shares, class_shares)
+            probabilities.append(flush_to_zero(means, _PROBABILITY_RESOLUTION))
             logsums.append(logsum)
             evaluators.append(evaluate)
             is_defined.append(
                 reduce(np.logical_or, (item.conditions != 0 for item in alternatives))
-                & reduce(np.logical_and, (item.is_defined for item in alternatives))
+                & reduce(np.logical_and, flags)
             )
         return TripPredictions(
-            np.array(probabilities), np.array(is_defined), logsums, coefficients, evaluators
+            np.array(probabilities),
+            np.array(is_defined),
+            logsums,
+            coefficients,
+            evaluators,
+            class_shares,
         )
 
     def _draw_coefficients(
         self, parameters: Array, draw_count: int, trip_count: int, generator: np.random.Generator
     ) -> dict[str, Array]:
+        if self._mixture:
+            classes = self._mixture.split_candidates(parameters).T[..., np.newaxis]
+            named = self._mixture.class_model.name_values(classes)
+            return {name: np.broadcast_to(x, classes.shape[1:]) for name, x in named.items()}
         names = self._terms.coefficient_names[: self._terms.random_count]
         normals = generator.standard_normal((len(names), 1, -(-draw_count // 2), trip_count))
         draws = dict(zip(names, np.concatenate([normals, -normals], axis=2), strict=True))
@@ -156,10 +188,10 @@ class ChoicePredictor:
     def _compute_shares(
         self, utilities: Array, coefficients: Mapping[str, Array]
     ) -> tuple[Array, Array]:
-        if not self._model.nests:
+        if self._model.family == LOGIT:
             return compute_softmax(utilities)
-        logarithms, logsum = compute_log_probabilities(
-            apply_operator, self._model, list(utilities), coefficients
+        logarithms, logsum = self._model.family.compute_log_probabilities(
+            apply_operator, list(utilities), coefficients
         )
         return apply_operator("exp", np.array(logarithms)), logsum
 

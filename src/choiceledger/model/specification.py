@@ -3,7 +3,7 @@
 import functools
 import math
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
@@ -22,7 +22,14 @@ from choiceledger.model.expressions import (
     parse_data_expression,
     parse_utility,
 )
-from choiceledger.model.nests import NestTable, resolve_nests
+from choiceledger.model.families.cross_nested import read_cross_nests
+from choiceledger.model.families.interface import LOGIT, ModelFamily
+from choiceledger.model.families.latent_class import (
+    ClassTable,
+    check_classes,
+    read_classes,
+)
+from choiceledger.model.families.nested import NestTable, read_nests
 from choiceledger.model.structure import (
     Alternative,
     Coefficient,
@@ -35,7 +42,7 @@ from choiceledger.model.structure import (
 __all__ = ["Model", "ModelError", "parse_model", "read_model_text"]
 
 MAX_MODEL_LENGTH = 65536
-MAX_ALTERNATIVE_COUNT = 16
+MAX_ALTERNATIVE_COUNT = 32
 MAX_PARAMETER_COUNT = 128
 MAX_RANDOM_COUNT = 12
 IDENTIFIER_COLUMNS = ("resident_id", "trip_id")
@@ -61,6 +68,7 @@ class _CoefficientTable(_ParameterTable):
     sd: dict[str, Any] | None = None
     sigma: dict[str, Any] | None = None
     correlation: list[str] | dict[str, Any] = []
+    classes: dict[str, Any] = {}
 
 
 class _AlternativeTable(msgspec.Struct):
@@ -77,6 +85,7 @@ class _ModelTable(msgspec.Struct):
     weight: str | None = None
     max_weight: float | None = None
     nests: dict[str, Any] = {}
+    classes: dict[str, Any] = {}
 
 
 _Table = TypeVar("_Table", bound=msgspec.Struct)
@@ -115,14 +124,20 @@ def parse_model(text: str, *, limits_size: bool = False) -> Model:
     alternatives = tuple(_parse_alternative(*item, table) for item in table.alternatives.items())
     if limits_size:
         check_model_size(alternatives)
-    nests = {name: _parse_nest(name, value) for name, value in table.nests.items()}
-    defaults = find_defaults(alternatives, [nest.parameter for nest in nests.values()])
+    family = _read_family(table, alternatives)
+    classes, defaults = family.get_classes(), find_defaults(alternatives)
+    defaults.update(family.list_defaults())
     coefficients = tuple(
-        _parse_coefficient(name, value, defaults.get(name))
+        _parse_coefficient(name, value, defaults.get(name), tuple(table.classes))
         for name, value in table.parameters.items()
     )
     coefficients = _add_correlations(coefficients, table)
     _check_counts(coefficients, len(table.alternatives))
+    plain_names = {x.name for x in coefficients if not (x.distribution or x.class_locations)}
+    for name in family.list_defaults().keys() - plain_names:
+        raise ModelError(
+            f"a nest reads {name!r}: list {name!r} in [parameters], with no distribution"
+        )
     names = table.parameters.keys()
     with _prefix_errors("filter"):
         trip_filter = None if table.filter is None else parse_data_expression(table.filter, names)
@@ -133,9 +148,12 @@ def parse_model(text: str, *, limits_size: bool = False) -> Model:
         alternatives,
         table.weight,
         _parse_max_weight(table),
-        resolve_nests(nests, alternatives, coefficients),
+        family,
+        classes.expressions if classes else (),
     )
     _check_names(model)
+    if classes:
+        check_classes(model, classes)
     check_identification(model)
     return model
 
@@ -145,11 +163,12 @@ def check_choice_is_unread(model: Model) -> None:
 
     It is no part of parse_model, because a model on a ledger may predate this rule.
     """
-    for alternative in model.alternatives:
-        names = (name for x in alternative.utility.values() for name in iterate_column_names(x))
+    utilities = [(x.name, tuple(x.utility.values())) for x in model.alternatives]
+    for owner, terms in [*utilities, ("membership", model.resident_expressions)]:
+        names = (name for x in terms for name in iterate_column_names(x))
         if compute_name_key(model.choice_column) in map(compute_name_key, names):
             raise ModelError(
-                f"the utility of {alternative.name!r} reads the choice column "
+                f"the utility of {owner!r} reads the choice column "
                 f"{model.choice_column!r}, which is what the model predicts; remove that term"
             )
 
@@ -185,27 +204,61 @@ def _parse_max_weight(table: _ModelTable) -> float:
     return table.max_weight
 
 
-def _parse_nest(name: str, value: object) -> NestTable:
-    with _prefix_errors(f"nest {name!r}"):
-        return _convert_table(value, NestTable)
+def _read_family(table: _ModelTable, alternatives: Sequence[Alternative]) -> ModelFamily:
+    family = LOGIT
+    if nests := _convert_tables("nest", table.nests, NestTable):
+        is_crossed = any(nest.allocations for nest in nests.values())
+        family = (read_cross_nests if is_crossed else read_nests)(nests, alternatives)
+    if classes := _convert_tables("class", table.classes, ClassTable):
+        family = read_classes(classes, family, table.parameters.keys())
+    return family
 
 
-def _parse_coefficient(name: str, value: object, defaults: Defaults | None) -> Coefficient:
+def _convert_tables(noun: str, values: dict[str, Any], kind: type[_Table]) -> dict[str, _Table]:
+    tables = {}
+    for name, value in values.items():
+        with _prefix_errors(f"{noun} {name!r}"):
+            tables[name] = _convert_table(value, kind)
+    return tables
+
+
+def _parse_discrete(name: str, table: _CoefficientTable, class_names: Sequence[str]) -> Coefficient:
+    """A class that has its own table ignores the coefficient's keys."""
+    if not class_names:
+        raise ModelError("a discrete distribution requires a table [classes.NAME] for each class")
+    for unknown in table.classes.keys() - class_names:
+        raise ModelError(f"unknown class {unknown!r}; the classes are {', '.join(class_names)}")
+    tables = _convert_tables("class", table.classes, _ParameterTable)
+    first, *others = (
+        _create_parameter(f"{name}.{key}", "coefficient", tables.get(key, table))
+        for key in class_names
+    )
+    return Coefficient(name, None, first, None, class_locations=tuple(others))
+
+
+def _parse_coefficient(
+    name: str, value: object, defaults: Defaults | None, class_names: Sequence[str]
+) -> Coefficient:
     with _prefix_errors(f"parameter {name!r}"):
         if not (name.isascii() and name.isidentifier() and len(name) <= 64):
             raise ModelError("a name has up to 64 ASCII letters, digits and underscores")
         table = _convert_table(value, _CoefficientTable)
         standard_deviation_tables = {"sd": table.sd, "sigma": table.sigma}
-        if table.distribution is None:
+        distribution: Any = compute_name_key(table.distribution or "")
+        if table.classes and distribution != "discrete":
+            raise ModelError("'classes' requires the distribution 'discrete'")
+        if table.distribution is None or distribution == "discrete":
             if table.sd is not None or table.sigma is not None:
-                raise ModelError("'sd' and 'sigma' require a distribution")
+                raise ModelError("'sd' and 'sigma' require a distribution that is continuous")
+            if distribution:
+                return _parse_discrete(name, table, class_names)
             kind = defaults.kind if defaults else "coefficient"
             parameter = _create_parameter(name, kind, _apply_defaults(table, defaults))
             return Coefficient(name, None, _mark_default_start(parameter, table), None)
-        distribution: Any = compute_name_key(table.distribution)
         if distribution not in _KINDS:
             raise ModelError(
-                f"unknown distribution {table.distribution!r}; expected {', '.join(_KINDS)}"
+                f"unknown distribution {table.distribution!r}; expected {', '.join(_KINDS)}, "
+                "discrete"
             )
         location_kind, standard_deviation_kind = _KINDS[distribution]
         standard_deviation_table = _convert_table(

@@ -18,6 +18,7 @@ from choiceledger.model.expressions import (
     iterate_column_names,
     iterate_references,
 )
+from choiceledger.model.families.interface import LOGIT, Mixing, ModelFamily
 
 Distribution = Literal["normal", "lognormal", "negative_lognormal"]
 # No model file has a "position". It is a coordinate in which a fit searches a nonlinear term.
@@ -66,6 +67,8 @@ class Coefficient:
     """A name that appears in utilities or nests. It is random if it has a distribution.
 
     correlations pair the names of earlier random coefficients, in their order, with a parameter.
+    If it differs by latent class, location is its value in the first class, and class_locations
+    are those in the others.
     """
 
     name: str
@@ -73,11 +76,16 @@ class Coefficient:
     location: Parameter
     standard_deviation: Parameter | None
     correlations: tuple[tuple[str, Parameter], ...] = ()
+    class_locations: tuple[Parameter, ...] = ()
+
+    def get_location(self, class_index: int) -> Parameter:
+        return self.parameters[class_index] if self.class_locations else self.location
 
     @property
     def parameters(self) -> tuple[Parameter, ...]:
         correlations = (parameter for _, parameter in self.correlations)
-        return (*filter(None, (self.location, self.standard_deviation)), *correlations)
+        own = filter(None, (self.location, self.standard_deviation))
+        return (*own, *self.class_locations, *correlations)
 
     @property
     def exponential_sign(self) -> int:
@@ -128,13 +136,14 @@ class Nest:
 
 @dataclass(frozen=True)
 class Model:
-    """A panel mixed logit. Parameter vectors hold the free parameters, in `parameters` order.
+    """A choice model. Parameter vectors hold the free parameters, in `parameters` order.
 
     Attributes:
         weight_column: the diary column that holds the weights. See `has_trip_weights`.
         max_weight: larger weights are reduced to it. It is 1 without weight_column, and infinite
             if neither the model file nor the data dictionary gives one.
-        nests: the outermost ones.
+        family: turns utilities into probabilities, and may mix them over latent classes.
+        resident_expressions: each has one value for a whole diary. A trip needs all of them.
     """
 
     choice_column: str
@@ -143,20 +152,33 @@ class Model:
     alternatives: tuple[Alternative, ...]
     weight_column: str | None = None
     max_weight: float = 1.0
-    nests: tuple[Nest, ...] = ()
+    family: ModelFamily = LOGIT
+    resident_expressions: tuple[Expression, ...] = ()
+
+    @property
+    def nests(self) -> tuple[Nest, ...]:
+        """The outermost nests of a nested logit. A cross-nested logit has none."""
+        return self.family.get_nests()
+
+    @property
+    def mixing(self) -> Mixing:
+        if self.family.get_classes():
+            return "discrete"
+        return "normal" if self.random_coefficients else "none"
 
     @property
     def has_trip_weights(self) -> bool:
         """Whether each trip may have its own weight.
 
-        Random coefficients join a diary's trips in one likelihood, which takes one weight.
+        Random coefficients and classes join a diary's trips in one likelihood, with one weight.
         """
-        return self.weight_column is not None and not self.random_coefficients
+        is_panel = self.random_coefficients or self.resident_expressions
+        return self.weight_column is not None and not is_panel
 
     @property
     def is_standard(self) -> bool:
-        """Whether utilities are linear, coefficients independent and alternatives not nested."""
-        return not (self.nests or self.nonlinear_names or self.correlated_names)
+        """Whether utilities are linear, coefficients independent and the family the logit."""
+        return self.family == LOGIT and not (self.nonlinear_names or self.correlated_names)
 
     @cached_property
     def nonlinear_names(self) -> frozenset[str]:
@@ -175,12 +197,6 @@ class Model:
         pairs = ((item.name, other) for item in self.coefficients for other, _ in item.correlations)
         return frozenset(name for pair in pairs for name in pair)
 
-    @property
-    def root_members(self) -> tuple[int | Nest, ...]:
-        """The indexes of the alternatives that are in no nest, and then the outermost nests."""
-        nested = {index for nest in self.nests for index in nest.alternative_indexes}
-        return (*(j for j in range(len(self.alternatives)) if j not in nested), *self.nests)
-
     def name_values(self, values: Iterable[Any]) -> dict[str, Any]:
         """Return every parameter by name: values for the free ones, and the fixed numbers."""
         fixed = {x.name: x.value for item in self.coefficients for x in item.parameters}
@@ -193,6 +209,7 @@ class Model:
                 item,
                 location=function(item.location),
                 standard_deviation=item.standard_deviation and function(item.standard_deviation),
+                class_locations=tuple(map(function, item.class_locations)),
             )
             for item in self.coefficients
         )
@@ -233,6 +250,7 @@ class Model:
         expressions = [self.filter]
         for alternative in self.alternatives:
             expressions += [alternative.available, *alternative.utility.values()]
+        expressions += self.resident_expressions
         names = [self.choice_column]
         for expression in filter(None, expressions):
             names += iterate_column_names(expression)

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 _PROGRESS_INTERVAL_SECONDS = 10
 
-# Covariances and correlations of random coefficients, each with its standard error.
+# Moments of random coefficients and shares of classes, each with its standard error.
 _Moments = dict[str, tuple[float, float]]
 
 
@@ -87,6 +87,7 @@ def pooled_command(
             inputs.model, result.estimates, result.covariance
         ).items()
     }
+    moments |= {f"class_share.{name}": pair for name, pair in result.class_shares.items()}
     print_result(
         _describe_result(result, moments) | {"capped_resident_count": capped_count},
         _format_result(result, moments, inputs.model.weight_column, capped_count),

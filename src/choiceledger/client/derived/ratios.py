@@ -127,6 +127,8 @@ def summarize_coefficients(
 
     normal_means shifts the independent normal variables of some random coefficients.
     """
+    if model.mixing == "discrete":
+        return dict(parameters)
     normals = {item.name: np.zeros(()) for item in model.random_coefficients}
     normals.update(normal_means or {})
     values = compute_coefficients(apply_to_parameters, model, parameters, normals)
@@ -138,12 +140,20 @@ def summarize_coefficients(
 
 
 def _parse_sum(model: Model, text: str) -> _Sum:
-    """NAME.mean stands for a coefficient that is constant at the mean of the normal NAME."""
+    """NAME.mean stands for a coefficient that is constant at the mean of the normal NAME.
+
+    NAME.CLASS stands for the value of a discrete one in that class.
+    """
     coefficients = {item.name: item for item in model.coefficients}
     means = {
         f"__mean_{name}": Coefficient(item.location.name, None, item.location, None)
         for name, item in coefficients.items()
         if item.distribution == "normal"
+    }
+    means |= {
+        f"__class_{index}_{name}": Coefficient(parameter.name, None, parameter, None)
+        for name, item in coefficients.items()
+        for index, parameter in enumerate(item.parameters if item.class_locations else ())
     }
     known, source = coefficients | means, text
     for alias, item in means.items():
@@ -160,6 +170,9 @@ def _parse_sum(model: Model, text: str) -> _Sum:
     if not (factors and np.isfinite(list(factors.values())).all()):
         raise RatioError(f"{text!r} is not a sum of coefficients, such as b_time + 2 * b_wait")
     terms = {known[name]: factor for name, factor in factors.items() if name and factor}
+    for item in terms:
+        if item.class_locations:
+            raise RatioError(f"{item.name} differs by class; name one, as in {item.location.name}")
     return _Sum(text, factors.get(None, 0.0), terms)
 
 

@@ -118,7 +118,7 @@ def list_curved_moves(model: Model, values: FloatArray, estimate: RestrictedEsti
     moves = np.abs(estimate.values - values)
     terms = [alternative.nonlinear_term for alternative in model.alternatives]
     exponent_names = {name for term in terms for name in _iterate_exponent_names(term)}
-    nest_names = {nest.parameter for root in model.nests for nest in root.subtree}
+    nest_names = set(model.family.list_defaults())
     relative_changes = []
     for index, parameter in enumerate(model.parameters):
         name = parameter.name.partition(".")[0]
@@ -192,6 +192,10 @@ def _expand_random_coefficients(
     model: Model, weights: dict[str, float], target: float
 ) -> list[dict[str, float]]:
     """Return rows of weights by parameter. A random coefficient as a whole can only be 0."""
+    for coefficient in model.coefficients:
+        if coefficient.class_locations and coefficient.name in weights:
+            names = [parameter.name for parameter in coefficient.parameters]
+            raise ModelError(f"{coefficient.name} differs by class; restrict {' or '.join(names)}")
     for coefficient in model.random_coefficients:
         if coefficient.name not in weights:
             continue

@@ -17,6 +17,8 @@ import numpy as np
 from choiceledger.client.derived.ratios import RatioStatistic, summarize_coefficients
 from choiceledger.client.errors import JobError
 from choiceledger.model.families.correlated import compute_covariance_factor
+from choiceledger.model.families.interface import LOGIT
+from choiceledger.model.families.nested import NestedLogit, list_root_members
 from choiceledger.model.formulas import apply_to_parameters
 from choiceledger.model.structure import Model, Nest
 
@@ -45,6 +47,8 @@ def format_files(
     """
     if statistic not in ("mean", "median", None):
         raise JobError(f"{statistic=} must be 'mean' or 'median'")
+    if not (model.family == LOGIT or isinstance(model.family, NestedLogit)):
+        raise JobError(f"ActivitySim has no {model.family.name}")
     for name, value in estimates.items():
         if not np.isfinite(value):
             raise JobError(f"{name} is undetermined, and ActivitySim needs every coefficient")
@@ -73,7 +77,11 @@ def format_files(
         files[_ANNOTATION_SUFFIX] = _list_annotations(model, parameters, drawn_names)
     if model.nests:
         used_names = {alternative.name for alternative in model.alternatives}
-        root = _describe_nest(model, Nest("root", "", model.root_members), used_names)
+        root = _describe_nest(
+            model,
+            Nest("root", "", list_root_members(model.nests, len(model.alternatives))),
+            used_names,
+        )
         files[_NEST_SUFFIX] = [
             "NESTS:",
             *(f"  {x}" for x in json.dumps(root, indent=2).split("\n")),

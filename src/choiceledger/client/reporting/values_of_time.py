@@ -100,9 +100,19 @@ def find_values_of_time(model: Model, dictionary: Dictionary) -> list[tuple[str,
                 numerator = f"{count * time.factor / cost.factor:.8g} * {min(numerators)}"
                 key = cost.column.unit, numerator, min(denominators, default="1")
                 columns.setdefault(key, {})[time.column.name] = None
+    classes = model.family.get_classes()
+    discrete_names = {item.name for item in model.coefficients if item.class_locations}
+
+    def select_class(text: str, class_name: str) -> str:
+        return f"{text}.{class_name}" if text.split()[-1] in discrete_names else text
+
     return [
-        (f"Value of {', '.join(names)}, in {unit} per hour", (numerator, denominator))
+        (
+            f"Value of {', '.join(names)}{key and ' in class '}{key}, in {unit} per hour",
+            (select_class(numerator, key), select_class(denominator, key)),
+        )
         for (unit, numerator, denominator), names in columns.items()
+        for key in (classes.class_names if classes else [""])
     ]
 
 

@@ -13,6 +13,7 @@ from scipy.stats import norm
 
 from choiceledger.base.names import NameMap
 from choiceledger.estimation.pooled.capping import solve_capped_scores
+from choiceledger.estimation.pooled.classes import compute_mean_shares, formulate_class_mixture
 from choiceledger.estimation.pooled.derivatives import Derivatives
 from choiceledger.estimation.pooled.formulation import LOGIT_TOLERANCE, Formulation
 from choiceledger.estimation.pooled.generic import formulate_generic_model
@@ -24,6 +25,7 @@ from choiceledger.estimation.pooled.profiles import compute_error_factors
 from choiceledger.estimation.pooled.standard import formulate_standard_model
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.errors import ModelError
+from choiceledger.model.families.latent_class import find_mixture
 from choiceledger.model.formulas import Array
 from choiceledger.model.structure import Model
 
@@ -61,6 +63,7 @@ class PooledResult:
         draw_count: draws per resident around the posterior's modes, in the last pass.
         resident_count: residents with usable trips.
         dropped_counts: unusable trips by cause.
+        class_shares: by latent class, its mean probability, and the standard error of that.
     """
 
     parameter_names: tuple[str, ...]
@@ -77,6 +80,7 @@ class PooledResult:
     resident_count: int
     trip_count: int
     dropped_counts: dict[str, int]
+    class_shares: dict[str, tuple[float, float]]
 
     @property
     def standard_errors(self) -> Array:
@@ -123,9 +127,13 @@ def fit_pooled(
     with ThreadPoolExecutor(thread_count) as executor:
         workers = Workers(executor, thread_count, report_progress)
         diaries = _load_columns(model, diaries, workers)
-        objective = Objective(model, diaries, selected, workers)
-        formulate = formulate_standard_model if model.is_standard else formulate_generic_model
-        formulation = formulate(model, objective)
+        mixture = find_mixture(model)
+        within = mixture.class_model if mixture else model
+        objective = Objective(within, diaries, selected, workers)
+        formulate = formulate_standard_model if within.is_standard else formulate_generic_model
+        formulation = formulate(within, objective)
+        if mixture:
+            formulation = formulate_class_mixture(mixture, formulation, objective)
         space, evaluate = formulation.space, partial(formulation.evaluate, objective)
         solve: _Solver = maximize_likelihood
         if capped_fraction:
@@ -160,6 +168,13 @@ def fit_pooled(
     factors = stage.error_factors[free]
     if widened_names := list(compress(model.parameter_names, (factors > 1) & (factors < np.inf))):
         warnings += (_WIDENED.format(", ".join(widened_names)),)
+    class_shares = {}
+    if mixture:
+        means = compute_mean_shares(mixture, objective, inference.estimates)
+        for name, (share, *gradient) in zip(mixture.classes.class_names, means, strict=True):
+            row = np.array(gradient)[is_used := np.not_equal(gradient, 0)]
+            variance = row @ inference.covariance[is_used][:, is_used] @ row
+            class_shares[name] = float(share), float(np.sqrt(abs(variance)))
     return PooledResult(
         parameter_names=model.parameter_names,
         estimates=inference.estimates[free],
@@ -177,6 +192,7 @@ def fit_pooled(
         resident_count=len(objective.usable_rows),
         trip_count=objective.trip_count,
         dropped_counts=dict(objective.dropped_counts),
+        class_shares=class_shares,
     )
 
 

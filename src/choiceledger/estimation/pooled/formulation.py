@@ -1,12 +1,12 @@
 """What the stages of a pooled fit need to know about a model, whatever its family."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.estimation.pooled.derivatives import Derivatives
+from choiceledger.estimation.pooled.derivatives import Derivatives, RowDerivatives
 from choiceledger.estimation.pooled.inference import Inference
 from choiceledger.estimation.pooled.optimizer import Optimum, SearchSpace
 from choiceledger.model.formulas import Array
@@ -24,6 +24,8 @@ class Formulation:
     Attributes:
         evaluate: takes an `Objective`, a draw count, values and, optionally, the flags is_selected.
             With needs_hessian=False it is faster, and its Hessians are too noisy to use.
+        differentiate: for a model without distributions, takes a design, and values and shifts by
+            keyword. It yields the rows' derivatives.
         parameter_positions: for each free parameter, its index among the values.
         start: the values that follow from logit.
         logit_indexes: by coefficient name, its index in logit and logit_optimum, if it has one.
@@ -32,6 +34,7 @@ class Formulation:
     """
 
     evaluate: Callable[..., Derivatives]
+    differentiate: Callable[..., Iterator[RowDerivatives]]
     space: SearchSpace
     parameter_positions: NDArray[np.int64]
     start: Array

@@ -11,7 +11,12 @@ from choiceledger.estimation.pooled.differences import differentiate_design
 from choiceledger.estimation.pooled.formulation import START_SIGMA, Formulation, derive_start
 from choiceledger.estimation.pooled.inference import compute_inference
 from choiceledger.estimation.pooled.objective import Objective
-from choiceledger.estimation.pooled.optimizer import Optimum, SearchSpace, maximize_likelihood
+from choiceledger.estimation.pooled.optimizer import (
+    Optimum,
+    SearchSpace,
+    create_space,
+    maximize_likelihood,
+)
 from choiceledger.estimation.pooled.profiles import compute_error_factors, trace_profiles
 from choiceledger.estimation.pooled.scoring import evaluate_scores, maximize_by_scoring
 from choiceledger.estimation.pooled.starts import draw_inner_values, find_inner_names
@@ -64,7 +69,14 @@ def formulate_generic_model(model: Model, objective: Objective) -> Formulation:
     start, parameter_units = np.array(rows).T
     return Formulation(
         evaluate=partial(_evaluate_model, model, parameter_units),
-        space=_create_space(model, parameter_units),
+        differentiate=partial(
+            differentiate_design,
+            model,
+            steps=_DIFFERENCE_STEP * parameter_units,
+            draw_count=1,
+            hessian_draw_count=1,
+        ),
+        space=create_space(model, parameter_units),
         parameter_positions=np.arange(len(start)),
         start=start,
         logit_optimum=optimum,
@@ -193,19 +205,7 @@ def _measure_space(model: Model, objective: Objective, units: Array, values: Arr
     is_limited = np.isin(model.parameter_names, list(find_inner_names(model))) & ~is_shape
     is_limited &= values != 0
     units[is_limited] = np.minimum(units, _MAX_RELATIVE_UNIT * np.abs(values))[is_limited]
-    return _create_space(model, units)
-
-
-def _create_space(model: Model, units: Array) -> SearchSpace:
-    return SearchSpace(
-        model.lower_bounds,
-        model.upper_bounds,
-        units,
-        np.array([item.is_standard_deviation for item in model.parameters], np.bool),
-        np.array(
-            [item.kind in ("mu", "sigma", "nest", "exponent") for item in model.parameters], np.bool
-        ),
-    )
+    return create_space(model, units)
 
 
 def _evaluate_model(

@@ -16,10 +16,12 @@ from choiceledger.estimation.pooled.derivatives import (
     sum_row_derivatives,
 )
 from choiceledger.estimation.pooled.kernel import Indexes
+from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.data.design import Design, build_design, build_terms
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.data.weights import find_varying_diaries
 from choiceledger.model.errors import ModelError
+from choiceledger.model.expressions import iterate_column_names
 from choiceledger.model.formulas import Array
 from choiceledger.model.structure import Model
 
@@ -142,12 +144,21 @@ class _Batch:
         variances = design.compute_attribute_variances(build_terms(model))
         self.attribute_variances = variances.sum(axis=0)
         self.residents = np.maximum(np.cumsum(self.has_usable_trip) - 1, 0)
+        for expression in model.resident_expressions:
+            values = ColumnReader(diaries).evaluate_expression(expression)
+            if find_varying_diaries(
+                design.offsets, np.where(design.is_usable, values, np.nan)
+            ).any():
+                raise ModelError(
+                    f"a class's membership reads {', '.join(iterate_column_names(expression))}, "
+                    "which differs between the trips of one diary"
+                )
         factors = design.relative_weights
         if factors is not None and find_varying_diaries(design.offsets, factors).any():
             if not model.has_trip_weights:
                 raise ModelError(
                     f"the weight {model.weight_column!r} differs between the trips of one diary, "
-                    "but a model with random coefficients needs one weight per resident"
+                    "but a model with random coefficients or classes needs one weight per resident"
                 )
             self._split_diaries(factors * np.repeat(design.weights, np.diff(design.offsets)))
         self.null_log_likelihood = self.design.weights @ self.design.compute_null_log_likelihoods()

@@ -10,6 +10,7 @@ from scipy.optimize import lsq_linear
 from choiceledger.estimation.pooled.derivatives import Derivatives
 from choiceledger.model.checks.identification import RANK_TOLERANCE, decompose_normalized
 from choiceledger.model.formulas import Array
+from choiceledger.model.structure import Model
 
 _MAX_ITERATION_COUNT = 100
 # In units of `SearchSpace.compute_scales`.
@@ -51,6 +52,18 @@ class SearchSpace:
         magnitudes = np.maximum(np.abs(values), _MIN_STANDARD_DEVIATION * self.units)
         reflected = np.where(self.is_standard_deviation, magnitudes, values)
         return np.clip(reflected, self.lower_bounds, self.upper_bounds)
+
+
+def create_space(model: Model, units: Array) -> SearchSpace:
+    return SearchSpace(
+        model.lower_bounds,
+        model.upper_bounds,
+        units,
+        np.array([item.is_standard_deviation for item in model.parameters], np.bool),
+        np.array(
+            [item.kind in ("mu", "sigma", "nest", "exponent") for item in model.parameters], np.bool
+        ),
+    )
 
 
 @dataclass(frozen=True)

@@ -41,6 +41,9 @@ def formulate_standard_model(model: Model, objective: Objective) -> Formulation:
     locations, deviations = derive_start(logit.estimates, terms.coefficient_signs, units)
     return Formulation(
         evaluate=partial(_evaluate_terms, terms),
+        differentiate=partial(
+            integrate_design, terms, quantiles=np.empty((0, 0)), hessian_draw_count=1
+        ),
         space=space,
         parameter_positions=terms.parameter_positions,
         start=np.concatenate([locations, deviations[: terms.random_count]]),

@@ -18,7 +18,6 @@ from choiceledger.model.data.interruptions import iterate_trip_chunks
 from choiceledger.model.expressions import Expression, iterate_column_names
 from choiceledger.model.families.correlated import compute_coefficients
 from choiceledger.model.families.graph import Graph, Opcode, Operand, Value
-from choiceledger.model.families.nested import compute_group_terms, list_groups
 from choiceledger.model.families.nonlinear import evaluate_term
 from choiceledger.model.formulas import UNAVAILABLE_UTILITY, Array
 from choiceledger.model.structure import Model
@@ -31,7 +30,8 @@ def stack_features(model: Model, design: Design) -> Array:
     of `list_groups` the trip's relative weight if the group has its choice. The last is negated.
     An unusable trip has no available alternative and no choice.
     """
-    groups, indexes = list_groups(model), np.arange(len(model.alternatives))
+    indexes = np.arange(len(model.alternatives))
+    groups = model.family.list_groups(len(indexes))
     signs = np.array([[index in group for group in groups] for index in indexes], np.float64)
     signs[:, -1] = -1
     first_offset, first_weight = len(design.features), len(design.features) + len(indexes)
@@ -122,10 +122,11 @@ class _TermBuilder:
             apply, model, model.name_values(self.parameters), normals
         )
         utilities = [self._compute_utility(j, coefficients) for j in range(len(model.alternatives))]
-        terms = compute_group_terms(apply, model, utilities, coefficients)
+        terms = model.family.compute_group_terms(apply, utilities, coefficients)
+        groups = model.family.list_groups(len(utilities))
         return sum(
             self.graph.load_input(Opcode.LOAD_FEATURE, index) * terms[group]
-            for index, group in enumerate(list_groups(model), self._feature_count + len(utilities))
+            for index, group in enumerate(groups, self._feature_count + len(utilities))
         )
 
     def _compute_utility(self, index: int, coefficients: dict[str, Operand]) -> Value:

@@ -60,7 +60,7 @@ from choiceledger.likelihood.kernel.simd import (
 # Smaller odds are stored as these times an exponential, so that they cannot underflow.
 _MIN_LOG_ODDS = -40.0
 # Larger odds are rescaled to these. The reference's odds of 1 are then below the rounding error,
-# and the product of a tile's sums over 16 alternatives is still finite.
+# and the product of a tile's sums over 32 alternatives is still finite.
 _MAX_LOG_ODDS = 17.0
 # A mean over draws is rescaled if the logarithm of its largest term is above this.
 _MAX_LOG_TERM = 3.0

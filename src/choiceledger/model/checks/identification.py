@@ -38,7 +38,12 @@ _Polynomial = dict[_Monomial, float]
 
 def check_identification(model: Model) -> None:
     """Raise ModelError, naming the parameters, if the likelihood is constant along a direction."""
-    nest_names = {item.name for item in model.coefficients if item.location.kind == "nest"}
+    for part in model.family.list_identified_models(model):
+        _check_model(part)
+
+
+def _check_model(model: Model) -> None:
+    nest_names = model.family.list_defaults().keys()
     linear_names = {name for alternative in model.alternatives for name in alternative.utility}
     for coefficient in model.coefficients:
         if coefficient.name not in linear_names | model.nonlinear_names | nest_names:

@@ -33,7 +33,6 @@ from choiceledger.model.expressions import (
     iterate_column_names,
 )
 from choiceledger.model.families.correlated import compute_coefficients
-from choiceledger.model.families.nested import compute_log_probabilities
 from choiceledger.model.families.nonlinear import evaluate_term, iterate_features
 from choiceledger.model.formulas import Array, apply_to_parameters
 from choiceledger.model.structure import Model
@@ -55,6 +54,11 @@ def check_redundant_parameters(model: Model, labels: Mapping[str, Sequence[str]]
 
     labels holds all values of each column that has few, by the column's name in lower case.
     """
+    for part in model.family.list_identified_models(model):
+        _check_model(part, labels)
+
+
+def _check_model(model: Model, labels: Mapping[str, Sequence[str]]) -> None:
     derivatives = _differentiate_probabilities(model, labels)
     if derivatives is None:
         return
@@ -110,8 +114,8 @@ def _differentiate_probabilities(model: Model, labels: Mapping[str, Sequence[str
     if not np.abs(utilities).max() < _MAX_UTILITY:
         return None
     utilities = np.where(is_available[:, np.newaxis], utilities, _UNAVAILABLE_UTILITY)
-    logarithms, _ = compute_log_probabilities(
-        apply_to_parameters, model, list(utilities), coefficients
+    logarithms, _ = model.family.compute_log_probabilities(
+        apply_to_parameters, list(utilities), coefficients
     )
     above, below = np.split(np.stack(logarithms, axis=1)[:, is_available], 2)
     derivatives: Array = (above - below) / (2 * _DIFFERENCE_STEP)

@@ -108,6 +108,8 @@ class Design:
             No other array or method includes them.
         relative_weights: shape (trip_count,), each usable trip's weight over its resident's, and 1
             for the others. None without a weight column.
+        resident_features: shape (resident_count, len(resident_expressions)), their means over the
+            usable trips, or 0 without one.
         dropped_counts: cause -> number of unusable trips, which may be 0.
     """
 
@@ -120,6 +122,7 @@ class Design:
     filtered_trip_counts: NDArray[np.int64]
     weights: NDArray[np.float64]
     relative_weights: NDArray[np.float64] | None
+    resident_features: NDArray[np.float64]
     dropped_counts: Counter[str]
 
     def compute_null_log_likelihoods(self) -> NDArray[np.float64]:
@@ -208,7 +211,9 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
     builder.drop_trips(trip_weights == 0, "zero or missing weight")
     chosen, available = builder.evaluate_choices()
     features = builder.evaluate_features(chosen, available, dtype)
+    resident_values = [*map(builder.evaluate_resident_expression, model.resident_expressions)]
     is_usable = builder.is_usable
+    means = [average_by_resident(diaries, values, is_usable) for values in resident_values]
     factors = is_usable.astype(dtype)
     for values in features:
         allow_interruption()
@@ -231,6 +236,7 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
         filtered_trip_counts=np.diff(diaries.select_offsets(is_filtered)),
         weights=weights,
         relative_weights=relative_weights,
+        resident_features=np.reshape(means, (len(means), diaries.resident_count)).T,
         dropped_counts=builder.dropped_counts,
     )
 
@@ -254,6 +260,12 @@ class _DesignBuilder:
         self.drop_trips(np.isnan(values), f"missing value in {noun}")
         is_true: NDArray[np.bool] = values != 0
         return is_true
+
+    def evaluate_resident_expression(self, expression: Expression) -> NDArray[np.float64]:
+        values = self._reader.evaluate_expression(expression)
+        clipped = clip_values(values, -MAX_FEATURE_MAGNITUDE, MAX_FEATURE_MAGNITUDE)
+        self.drop_trips(clipped != values, "missing or invalid value in a class's membership")
+        return clipped
 
     def evaluate_choices(self) -> tuple[NDArray[np.int8], NDArray[np.bool]]:
         """Return `Design.chosen` and `Design.available`, valid for the usable trips."""

@@ -76,6 +76,7 @@ def compute_coefficients(
     apply: Apply, model: Model, parameters: Mapping[str, Operand], normals: Mapping[str, Operand]
 ) -> dict[str, Operand]:
     """Return every coefficient, given an independent standard normal for each random one."""
+    assert model.mixing != "discrete", "a latent class has its own coefficients"
     factor, coefficients = compute_covariance_factor(apply, model, parameters), {}
     for coefficient in model.coefficients:
         value, sign = parameters[coefficient.location.name], coefficient.exponential_sign

@@ -353,7 +353,8 @@ def find_constants(model: Model) -> FloatArray:
     """
     directions = np.zeros((len(model.parameters), len(model.alternatives)))
     for coefficient in model.coefficients:
-        if coefficient.exponential_sign or coefficient.location.is_fixed:
+        locations = coefficient.location, *coefficient.class_locations
+        if coefficient.exponential_sign or any(item.is_fixed for item in locations):
             continue
         factors = [
             evaluate_constant(item.utility[coefficient.name])
@@ -364,7 +365,7 @@ def find_constants(model: Model) -> FloatArray:
         if np.isfinite(factors).all() and np.count_nonzero(factors) == 1:
             [index] = np.flatnonzero(factors)
             directions[:, index] = 0
-            directions[model.parameters.index(coefficient.location), index] = 1 / factors[index]
+            directions[[*map(model.parameters.index, locations)], index] = 1 / factors[index]
     return directions
 
 

@@ -22,6 +22,7 @@ from choiceledger.model.expressions import (
     iterate_column_names,
     parse_data_expression,
 )
+from choiceledger.model.families.interface import LOGIT
 from choiceledger.model.specification import IDENTIFIER_COLUMNS, Model, ModelError, parse_model
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import FittedModel, Weight
@@ -100,7 +101,7 @@ def select_terms(model: Model, names: Collection[str]) -> Model:
     )
     coefficients = tuple(item for item in model.coefficients if item.name in names)
     return dataclasses.replace(
-        model, alternatives=alternatives, coefficients=coefficients, nests=()
+        model, alternatives=alternatives, coefficients=coefficients, family=LOGIT
     )
 
 

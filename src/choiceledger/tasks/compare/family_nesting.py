@@ -10,6 +10,8 @@ from dataclasses import replace
 import numpy as np
 
 from choiceledger.base.names import compute_name_key
+from choiceledger.model.families.interface import LOGIT
+from choiceledger.model.families.nested import NestedLogit
 from choiceledger.model.structure import Model, Parameter
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.tasks.compare.nesting import (
@@ -28,6 +30,8 @@ def find_family_restrictions(
     smaller: Model, larger: Model, values: FloatArray, domains: Domains = NO_DOMAINS
 ) -> Restrictions | None:
     """Return None unless larger nests smaller. values are larger's estimates."""
+    if not all(x.family == LOGIT or isinstance(x.family, NestedLogit) for x in (smaller, larger)):
+        return _restrict_by_names(smaller, larger)
     shared_names = {*smaller.nonlinear_names, *larger.nonlinear_names, *smaller.correlated_names}
     for first, second in zip(sort_alternatives(smaller), sort_alternatives(larger), strict=True):
         differences = [first.utility.get(name) != second.utility.get(name) for name in shared_names]
@@ -56,6 +60,44 @@ def find_family_restrictions(
         if not parameter.is_fixed:
             matrix, targets = np.vstack([matrix, axes[parameter.name]]), np.append(targets, target)
     return matrix, targets
+
+
+def _restrict_by_names(smaller: Model, larger: Model) -> Restrictions | None:
+    """Return None unless smaller is larger without some terms, or with some parameters fixed.
+
+    Fewer classes or nests are no such restriction: they leave other parameters unidentified.
+    """
+    kept = {x.name: x for item in smaller.coefficients for x in item.parameters}
+    dropped = {x.name for x in larger.coefficients} - {x.name for x in smaller.coefficients}
+
+    def describe_model(model: Model) -> object:
+        family = model.family
+        if classes := family.get_classes():
+            memberships = [{*x} - {y for y in x if y[0] in dropped} for x in classes.memberships]
+            family, description = classes.within, (classes.class_names, memberships)
+        alternatives = [
+            (x.name, x.available, {k: v for k, v in x.utility.items() if k not in dropped})
+            for x in model.alternatives
+        ]
+        return family, alternatives, description if classes else None
+
+    if describe_model(smaller) != describe_model(larger):
+        return None
+    rows, targets = [], []
+    for item in larger.coefficients:
+        for parameter in item.parameters:
+            zero = replace(parameter, value=0.0, is_fixed=True)
+            other = (
+                zero if item.name in dropped and not item.distribution else kept.get(parameter.name)
+            )
+            if other is None or (parameter.is_fixed and other != parameter):
+                return None
+            if other.is_fixed and not parameter.is_fixed:
+                rows.append(larger.parameters.index(parameter))
+                targets.append(other.value)
+    if len(rows) != len(larger.parameters) - len(smaller.parameters):
+        return None
+    return np.eye(len(larger.parameters))[rows], np.array(targets)
 
 
 def _split_model(model: Model) -> tuple[Model, dict[Hashable, Parameter]]:
@@ -88,5 +130,5 @@ def _split_model(model: Model) -> tuple[Model, dict[Hashable, Parameter]]:
         for item in model.alternatives
     )
     return replace(
-        model, coefficients=tuple(coefficients), alternatives=alternatives, nests=()
+        model, coefficients=tuple(coefficients), alternatives=alternatives, family=LOGIT
     ), extras

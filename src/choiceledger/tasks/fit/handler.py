@@ -10,6 +10,7 @@ from choiceledger.estimation.measurement.resident_statistics import (
     ResidentStatistics,
 )
 from choiceledger.estimation.planner import FitPlanner
+from choiceledger.estimation.search.classes import ClassStatistics
 from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood import create_likelihood
 from choiceledger.model.data.diaries import Diaries
@@ -27,7 +28,8 @@ class Fit(TaskHandler):
         _validate_settings(task)
         if task.proposer == "newton" and not self._model.is_standard:
             raise ModelError(
-                f"the proposer {task.proposer!r} cannot fit nests, nonlinear terms or correlations"
+                f"the proposer {task.proposer!r} cannot fit nests, nonlinear terms, correlations "
+                "or classes"
             )
         if math.isinf(self._model.max_weight):
             raise ModelError(
@@ -53,7 +55,10 @@ class Fit(TaskHandler):
     ) -> VectorSource:
         if self._task.proposer != "newton":
             likelihood = create_likelihood(self._model, diaries, generator)
-            return FitVectorSource(likelihood, ResidentStatistics)
+            has_classes = self._model.mixing == "discrete"
+            return FitVectorSource(
+                likelihood, ClassStatistics if has_classes else ResidentStatistics
+            )
         # Both load Numba.
         from choiceledger.estimation.measurement.analytic_statistics import AnalyticStatistics
         from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator

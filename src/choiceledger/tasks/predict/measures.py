@@ -204,7 +204,7 @@ class ConsumerSurplus(Measure):
         # A trip on which money has no positive utility is undefined.
         factors = 1 / np.maximum(money_utilities, 0)
         return {
-            output.name: ((logsums - recorded) * factors).mean(axis=1)[np.newaxis]
+            output.name: predictions.average_draws((logsums - recorded) * factors)[np.newaxis]
             for output, logsums in zip(self.outputs, changed, strict=True)
         }
 
@@ -226,7 +226,8 @@ def _is_never_negative(expression: Expression, minima: Mapping[NameKey, float]) 
 def _parse_cost_utility(analysis: ModelAnalysis, text: str) -> dict[str, Expression]:
     coefficients = {item.name: item for item in analysis.model.coefficients}
     estimates = dict(zip(analysis.parameter_names, analysis.parameter_values, strict=True))
-    terms, median, sigmas = {}, 0.0, []
+    classes = analysis.model.family.get_classes()
+    terms, medians, sigmas = {}, np.zeros(len(classes.class_names) if classes else 1), []
     for name, expression in parse_utility(text, coefficients).items():
         if name is None:
             raise ModelError(
@@ -239,9 +240,10 @@ def _parse_cost_utility(analysis: ModelAnalysis, text: str) -> dict[str, Express
                 f"a surplus over the normal coefficient {name} has no mean; "
                 "make that coefficient lognormal or not random"
             )
-        location = estimates.get(coefficient.location.name, coefficient.location.value)
-        value, _ = transform_normals(location, coefficient.exponential_sign)
-        median += float(value) * evaluate_constant(expression)
+        locations = map(coefficient.get_location, range(len(medians)))
+        values = np.array([estimates.get(item.name, item.value) for item in locations])
+        values, _ = transform_normals(values, coefficient.exponential_sign)
+        medians += values * evaluate_constant(expression)
         if deviation := coefficient.standard_deviation:
             sigmas.append(abs(estimates.get(deviation.name, deviation.value)))
     if len(terms) > 1 and max(sigmas, default=0) > _MAX_UNTILTED_SIGMA:
@@ -249,6 +251,6 @@ def _parse_cost_utility(analysis: ModelAnalysis, text: str) -> dict[str, Express
             f"a surplus over several coefficients needs a sigma of at most "
             f"{_MAX_UNTILTED_SIGMA}, not {max(sigmas):.3g}; use one coefficient, or fix the sigma"
         )
-    if median >= 0:
+    if (median := medians.max()) >= 0:
         raise ModelError(f"{text!r} is {median:.3g}, but the utility of paying must be negative")
     return terms

@@ -225,7 +225,7 @@ class _ScreeningSource:
         """Return the weighted scores and negative Hessians along probes."""
         if uses_tuned_kernel(self._model):
             scores, hessians = self._transform_expansion(probes, rows)
-        elif self._model.random_coefficients:
+        elif self._model.mixing != "none":
             scores, hessians = self._compute_differences(probes, rows)
         else:
             # Fisher's information has the Hessian's mean, without the terms in a nonlinear

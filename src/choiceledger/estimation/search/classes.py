@@ -1,0 +1,273 @@
+"""Gives a private fit of a latent class model its units, and a start near the highest maximum.
+
+The ordinary search fits the model with equal classes, and then climbs from several random splits of
+that estimate. The rest of the fit treats the model like any other. See journal/model-families.md.
+"""
+
+import math
+from dataclasses import dataclass, fields, replace
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from choiceledger.estimation.inference.convergence import INTERVAL_Z
+from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.measurement.resident_statistics import ResidentStatistics
+from choiceledger.estimation.measurement.statistics import FitStatistic
+from choiceledger.estimation.measurement.stencils import Indices
+from choiceledger.estimation.measurement.tails import estimate_mean
+from choiceledger.estimation.nonlinear.comparisons import PAIR_COUNT, measure_pairs
+from choiceledger.estimation.search.ladders import create_null_parameters
+from choiceledger.estimation.search.optimizer import SearchResult, search_optimum
+from choiceledger.estimation.search.reference_groups import group_terms
+from choiceledger.estimation.search.scaling import Scales, measure_scales
+from choiceledger.estimation.session import FitSession, Procedure
+from choiceledger.estimation.task import FitTask
+from choiceledger.likelihood.mixture import MixtureLikelihood
+from choiceledger.model.families.latent_class import ClassMixture, find_mixture
+from choiceledger.model.formulas import compute_softmax
+from choiceledger.queries.blocks import Block
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import Estimate, QueryPlan
+from choiceledger.queries.results import ResultRow, ResultTable, withhold_undefined_rows
+
+# Nearly every diary is impossible in a class with a coefficient of this size.
+_EXCLUDING_COEFFICIENT = 1e6
+# The fractions of the budget for the search with equal classes, and for all those from splits.
+_COMMON_FRACTION, _SPLIT_FRACTION = 0.03, 0.15
+# The noise that the comparison of two maxima aims for, in log-likelihood per resident.
+_GAIN_NOISE = 0.002
+# The classes' shares are differentiated over this many units of a membership's coefficient.
+_SHARE_STEP = 0.5
+_SHARE_BUDGET_LIMITS = 0.002, 0.04
+
+
+@dataclass(frozen=True)
+class ClassShares:
+    """The residents' mean probability of each class, as a linear function of the parameters.
+
+    Attributes:
+        values: at point.
+        jacobian: shape (class count, parameter count).
+        noise: the standard deviation of the privacy noise in each of values.
+    """
+
+    point: FloatArray
+    values: FloatArray
+    jacobian: FloatArray
+    noise: float
+
+
+class ClassStatistics(ResidentStatistics):
+    @property
+    def class_shares(self) -> FloatArray:
+        """The resident's probability of each class, under each candidate but the incumbent."""
+        assert isinstance(self.likelihood, MixtureLikelihood)
+        shares = self.likelihood.compute_class_shares(self.candidates[1:], self.rows)
+        return self.weight * shares.reshape(len(self.rows), -1)
+
+
+def measure_model_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
+    """As `measure_scales`. With classes, a ladder changes a coefficient in all of them at once.
+
+    The ladder of a membership's coefficient also excludes one class. A diary's likelihood is then
+    the probability of the others, which bends like that of one trip.
+    """
+    model, mixture = session.model, find_mixture(session.model)
+    if not mixture:
+        return (yield from measure_scales(session, task))
+    is_membership, size = mixture.owners < 0, len(mixture.class_model.parameters)
+    others = [x for x in model.coefficients if x.name in mixture.classes.membership_names]
+    inner_model = replace(
+        mixture.class_model, coefficients=(*mixture.class_model.coefficients, *others)
+    )
+    inner = session.create_inner(inner_model, create_null_parameters(inner_model), None)
+    # The parameters that belong to one class alone.
+    excluded = np.flatnonzero(mixture.class_jacobians.any(axis=1).sum(axis=0) == 1)
+
+    def convert_candidates(points: FloatArray) -> FloatArray:
+        candidates = mixture.tie_classes(points[:, :size])
+        candidates[:, is_membership] = points[:, size:]
+        for index in np.flatnonzero(is_membership):
+            is_member = mixture.membership_jacobians[..., index].any(axis=1)
+            flags = mixture.class_jacobians[is_member][..., excluded].any(axis=(0, 1))
+            candidates[
+                candidates[:, index] != 0, excluded[flags.argmax()]
+            ] = -_EXCLUDING_COEFFICIENT
+        return candidates
+
+    task = msgspec.structs.replace(task, start_covariance=b"")
+    scales = yield from session.run_converted(
+        measure_scales(inner, task),
+        inner,
+        lambda plan: _replace_candidates(
+            session, plan, convert_candidates(plan.get_candidates().astype(float))
+        ),
+        lambda values: values,
+    )
+    session.mean_weight = inner.mean_weight
+    sources = np.where(is_membership, size + np.cumsum(is_membership) - 1, mixture.owners)
+    scales = _select_parameters(scales, sources)
+    # A diary informs a membership as one trip would, and a coefficient only in its own class.
+    variance_factors = np.where(
+        is_membership,
+        4 * scales.trip_count / scales.active_fraction,
+        len(mixture.class_jacobians) / mixture.class_jacobians.any(axis=1).sum(axis=0).clip(1),
+    )
+    start = np.clip(
+        mixture.tie_classes(create_null_parameters(mixture.class_model)),
+        model.lower_bounds,
+        model.upper_bounds,
+    )
+    return replace(
+        scales,
+        lower=model.lower_bounds,
+        lowest_centre=model.lower_bounds,
+        upper=model.upper_bounds,
+        start=start,
+        default_start=start,
+        basis=scales.basis * np.sqrt(variance_factors),
+        term_groups=group_terms(model, task.continuous_columns),
+        active=scales.active._replace(ladder_indices=np.flatnonzero(~is_membership)),
+    )
+
+
+def search_classes(
+    session: FitSession, task: FitTask, scales: Scales
+) -> Procedure[tuple[Scales, ClassShares | None]]:
+    """Return scales that start at the highest maximum found, with its classes in order."""
+    model, mixture = session.model, find_mixture(session.model)
+    if not mixture:
+        return scales, None
+    given = np.array(
+        [task.start_values.get(x.name, x.value if x.has_start else 0.0) for x in model.parameters]
+    )
+    if mixture.has_different_classes(given) and session.is_resumed:
+        starts = given[np.newaxis]
+    else:
+        starts = yield from _choose_starts(session, mixture, scales, given)
+    searches = list[SearchResult]()
+    for start in starts:
+        limit = session.spent_share + _SPLIT_FRACTION / len(starts)
+        searches.append(
+            (yield from search_optimum(session, replace(scales, start=start), limit, True))
+        )
+    points = np.array([session.round_parameters(item.point) for item in searches])
+    gains = np.zeros(len(points))
+    if len(points) > 1:
+        pairs = np.array([np.tile(points[0], (len(points) - 1, 1)), points[1:]])
+        gains[1:], _ = yield from measure_pairs(session, pairs, 1.0, _GAIN_NOISE)
+    search = searches[gains.argmax()]
+    point, jacobian = mixture.order_classes(search.point, given, scales.units)
+    axes = jacobian @ search.basis.axes
+    shares = yield from _measure_shares(session, mixture, scales, session.round_parameters(point))
+    return replace(scales, start=point, default_start=point, basis=axes), shares
+
+
+def add_class_table(
+    session: FitSession, shares: ClassShares | None, estimate: Estimate
+) -> Estimate:
+    mixture, values = find_mixture(session.model), session.incumbent
+    if not (mixture and shares and estimate.converged):
+        return estimate
+    if not shares.noise:
+        shares = _compute_constant_shares(mixture, values)
+    is_used = shares.jacobian.any(axis=0)
+    covariance = unpack_triangle(np.frombuffer(estimate.covariance, "<f8"))[is_used][:, is_used]
+    means, rows = shares.values + shares.jacobian @ (values - shares.point), []
+    for name, mean, row in zip(mixture.classes.class_names, means, shares.jacobian, strict=True):
+        error = math.sqrt(abs(row[is_used] @ covariance @ row[is_used]) + shares.noise**2)
+        value, lower, upper = np.clip(
+            mean + INTERVAL_Z * error * np.array([0, -1, 1]), 0, 1
+        ).tolist()
+        rows.append(
+            ResultRow(f"class_share.{name}", (name,), value, shares.noise, error, lower, upper)
+        )
+    table = withhold_undefined_rows(ResultTable("Class shares", ("class",), tuple(rows)))
+    return msgspec.structs.replace(estimate, tables=(*estimate.tables, table))
+
+
+def _choose_starts(
+    session: FitSession, mixture: ClassMixture, scales: Scales, given: FloatArray
+) -> Procedure[FloatArray]:
+    """Return the splits of the estimate with equal classes that gain most, and any given start."""
+    class_model = mixture.class_model
+    sources = np.array([np.argmax(mixture.owners == x) for x in range(len(class_model.parameters))])
+    inner_scales = replace(
+        _select_parameters(scales, sources),
+        lower=class_model.lower_bounds,
+        lowest_centre=class_model.lower_bounds,
+        upper=class_model.upper_bounds,
+    )
+    inner = session.create_inner(
+        class_model, session.incumbent[sources] + inner_scales.units / 100, None
+    )
+    search = yield from session.run_converted(
+        search_optimum(inner, inner_scales, session.spent_share + _COMMON_FRACTION, True),
+        inner,
+        lambda plan: _replace_candidates(
+            session, plan, mixture.tie_classes(plan.get_candidates().astype(float))
+        ),
+        lambda values: values[sources],
+    )
+    starts = mixture.draw_starts(search.point, inner_scales.units, session.generator, PAIR_COUNT)
+    pairs = np.array([np.tile(mixture.tie_classes(search.point), (PAIR_COUNT, 1)), starts])
+    gains, _ = yield from measure_pairs(session, pairs, math.sqrt(PAIR_COUNT), 10 * _GAIN_NOISE)
+    starts = starts[np.argsort(-gains)[: len(mixture.class_jacobians)]]
+    return np.vstack([given, starts]) if mixture.has_different_classes(given) else starts
+
+
+def _measure_shares(
+    session: FitSession, mixture: ClassMixture, scales: Scales, point: FloatArray
+) -> Procedure[ClassShares]:
+    """Memberships that read no column need no query."""
+    if len(mixture.classes.expressions) == 1:
+        return _compute_constant_shares(mixture, point)
+    steps = np.diag(_SHARE_STEP * scales.units)[mixture.owners < 0]
+    offsets, count = np.vstack([0 * point, steps, -steps]), len(mixture.class_jacobians)
+    norm, target = math.sqrt(len(offsets)), 1 / math.sqrt(session.context.resident_count)
+    fraction = float(np.clip(session.compute_share(norm, target / 2), *_SHARE_BUDGET_LIMITS))
+    layer_count = 8 if session.model.weight_column else 1
+    block = Block("class_shares", len(offsets) * count, norm, fraction, layer_count)
+    releases, _ = yield from session.run_query(FitStatistic((block,)), point + offsets)
+    values, noise = releases[block.name].sum_layers()
+    if layer_count > 1:
+        mean = estimate_mean(releases[block.name])
+        values, noise = mean.values, math.sqrt(mean.variance)
+    table = values.reshape(len(offsets), count)
+    # A resident's shares sum to their weight, which is 0 without a usable trip.
+    total = max(table.sum(axis=1).mean(), noise)
+    table = (table - table.mean(axis=1, keepdims=True)) / total + 1 / count
+    above, below = np.split(table[1:], 2)
+    jacobian = (np.linalg.pinv(steps) @ (above - below)).T / 2
+    return ClassShares(point, table[0], jacobian, float(noise * math.sqrt(1 - 1 / count) / total))
+
+
+def _compute_constant_shares(mixture: ClassMixture, point: FloatArray) -> ClassShares:
+    values = compute_softmax(mixture.compute_log_shares(point[None], np.ones((1, 1))))[0][:, 0, 0]
+    jacobian = (np.diag(values) - np.outer(values, values)) @ mixture.membership_jacobians[:, 0]
+    return ClassShares(point, values, jacobian, 0.0)
+
+
+def _select_parameters(scales: Scales, sources: Indices) -> Scales:
+    """Return scales with the entries at sources, and a diagonal basis."""
+    arrays: dict[str, Any] = {
+        item.name: values[sources]
+        for item in fields(scales)
+        if isinstance(values := getattr(scales, item.name), np.ndarray)
+    }
+    arrays["basis"] = np.diag(np.linalg.norm(arrays["basis"], axis=1))
+    return replace(scales, **arrays)
+
+
+def _replace_candidates(session: FitSession, plan: QueryPlan, candidates: FloatArray) -> QueryPlan:
+    """The incumbent is the session's, and a move stays within the bounds."""
+    candidates[0] = session.incumbent
+    for move in plan.moves:
+        candidates[move.candidate_index] = session.round_parameters(
+            candidates[move.candidate_index]
+        )
+    return msgspec.structs.replace(
+        plan, candidates=candidates.astype("<f4").tobytes(), parameter_count=candidates.shape[1]
+    )
