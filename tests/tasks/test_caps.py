@@ -119,9 +119,9 @@ def test_plain_total_of_a_small_cohort_is_covered():
         np.ceil(np.random.default_rng(1).lognormal(1.2, 0.8, 2100)).astype(int)
     )
     task = create_tabulation("share choice(0.5)", "count", "mean fare(0, 10)")
-    rows = [index_rows(item)["trips"] for item in run_seeds(task, diaries, 100)]
+    rows = [index_rows(item)["trips"] for item in run_seeds(task, diaries, 300)]
     scores = np.abs([(row.value - diaries.trip_count) / row.standard_error for row in rows])
-    assert np.mean(scores < 1.96) > 0.87 and scores.max() < 4.5
+    assert np.mean(scores < 1.96) > 0.92 and scores.max() < 4
 
 
 def test_plain_share_is_covered_if_heavily_weighted_residents_choose_differently():

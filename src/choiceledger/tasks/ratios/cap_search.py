@@ -109,6 +109,16 @@ def choose_first_bound(norms: Release, is_total: bool = False) -> float | None:
     return outer * (max(_TOTAL_MARGIN * factor, _MIN_TOTAL_FACTOR) if is_total else factor)
 
 
+def compute_total_floor(norms: Release, mean_norm: float) -> float:
+    """Return the lowest cap of a total whose residents contribute mean_norm on average.
+
+    Noise can make a quantile of norms several times too low, and a low cap both lowers a total and
+    narrows its interval. So the mean replaces the quantiles as far as noise hides them.
+    """
+    hidden_fraction = min(_OUTER_SCORE * get_share_noise(norms) / _MAX_OUTER_SHARE, 1)
+    return _MIN_TOTAL_FACTOR * mean_norm * hidden_fraction
+
+
 def search_caps(
     bounds: Mapping[str, float], effort: SearchEffort = DEFAULT_EFFORT
 ) -> QuerySequence[dict[str, Cap]]:

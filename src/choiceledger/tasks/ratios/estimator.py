@@ -38,6 +38,7 @@ from choiceledger.tasks.ratios.cap_search import (
     Cap,
     SearchEffort,
     choose_first_bound,
+    compute_total_floor,
     locate_groups,
     search_caps,
 )
@@ -141,7 +142,8 @@ class RatioEstimator:
         answer = yield Query(NORM_STAGE, fraction, blocks, self._get_arguments())
         for ratio, name in names.items():
             bound = choose_first_bound(answer.releases[name], ratio.is_total)
-            self._bounds[name] = max(bound or self._bounds[name], self._compute_min_cap(ratio))
+            min_cap = self._compute_min_cap(ratio, answer.releases[name])
+            self._bounds[name] = max(bound or self._bounds[name], min_cap)
         bounds = {name: self._bounds[name] for ratio, name in names.items() if ratio.is_reported}
         caps = yield from add_arguments(search_caps(bounds, effort), self._get_arguments())
         self._bounds |= {name: cap.bound for name, cap in caps.items()}
@@ -257,11 +259,18 @@ class RatioEstimator:
         self._block_arguments[name] = [scale]
         return True
 
-    def _compute_min_cap(self, ratio: Ratio) -> float:
+    def _compute_min_cap(self, ratio: Ratio, norms: Release) -> float:
         if not ratio.counts_classes:
             return 0.0
         if ratio.is_per_resident:
-            return self._scales[ratio].numerator / self._nonempty_share
+            mean_norm = self._scales[ratio].numerator / self._nonempty_share
+            if not ratio.is_total:
+                return mean_norm
+            # The centres are a second measurement, in case noise has hidden the first.
+            mean_norm = max(
+                mean_norm, float(np.nansum(self.estimates[ratio.name].values ** 2)) ** 0.5
+            )
+            return max(mean_norm, compute_total_floor(norms, mean_norm))
         # What a diary adds to its own class, it takes from the others.
         return math.sqrt(2) * self._scales[ratio].denominator / self._nonempty_share
 
