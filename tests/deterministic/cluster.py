@@ -36,6 +36,8 @@ class ReplicaProcess(Process):
         self.cluster = cluster
         self.disk = SimulatedDisk(image)
         self.storage: LogStorage = self.disk
+        self.write_ms = 0.0
+        self.disk.wait_for_write = lambda: self.write_ms and self.block_for(self.write_ms)
         self.bootstrap_members = cluster.log.memberships[-1].members
         # True from a restore or wipe of the disk until the next complete recovery.
         self.has_lost_data = False
@@ -83,7 +85,8 @@ class ReplicaProcess(Process):
         self.replica = replica
 
     def read_wall_clock_ms(self) -> int:
-        return int(self.scheduler.now_ms + self.cluster.skipped_ms + self.clock_offset_ms)
+        offset_ms = self.blocked_ms + self.cluster.skipped_ms + self.clock_offset_ms
+        return int(self.scheduler.now_ms + offset_ms)
 
     def tick(self) -> None:
         self.replica.tick(self.now_ms)

@@ -30,6 +30,7 @@ class SimulatedDisk:
         self.lost_hashes: set[bytes] = set()
         # Called before and after each write becomes durable. It may raise.
         self.inject_write_fault: Callable[[], None] = lambda: None
+        self.wait_for_write: Callable[[], None] = lambda: None
 
     def restore(self, image: DiskImage) -> None:
         self.lost_hashes.update(entry.hash for entry in self.image.entries)
@@ -61,4 +62,5 @@ class SimulatedDisk:
             stored_entries = stored_entries[: start_index - 1] + tuple(entries)
         self.image = DiskImage(state, stored_entries)
         self.history.append(self.image)
+        self.wait_for_write()
         self.inject_write_fault()

@@ -50,7 +50,7 @@ class Network:
         delivery = recipient.handle_event, recipient.receive_frame, sender, frame
         self._recent_deliveries[recipient.name].append(delivery)
         for _ in range(1 + (draw() < conditions.duplication_probability)):
-            delay_ms = conditions.latency_ms
+            delay_ms = sender.blocked_ms + conditions.latency_ms
             if draw() < conditions.delay_probability:
                 delay_ms += conditions.max_delay_ms * draw() ** 3
             self._scheduler.schedule(delay_ms, *delivery)

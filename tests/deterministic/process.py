@@ -21,6 +21,9 @@ class Process:
         self.flush_delay_ms = 0.0
         self._is_flush_scheduled = False
         self._paused_events: list[tuple] | None = None
+        # Until then the process is inside a blocking call, and its later frames have yet to leave.
+        self.blocked_until_ms = 0.0
+        self._blocked_events: list[tuple] = []
 
     @property
     def is_active(self) -> bool:
@@ -29,6 +32,10 @@ class Process:
     @property
     def now_ms(self) -> float:
         return self.scheduler.now_ms + self.clock_offset_ms
+
+    @property
+    def blocked_ms(self) -> float:
+        return max(self.blocked_until_ms - self.scheduler.now_ms, 0)
 
     def boot(self) -> None:
         raise NotImplementedError
@@ -52,7 +59,12 @@ class Process:
     def crash(self) -> None:
         self.interruption_count += 1
         self.is_running = self._is_flush_scheduled = False
-        self._paused_events = None
+        self._paused_events, self._blocked_events, self.blocked_until_ms = None, [], 0.0
+
+    def block_for(self, duration_ms: float) -> None:
+        """Let the running callback take duration_ms longer. Unlike in a pause, P3 still applies."""
+        self.blocked_until_ms = max(self.blocked_until_ms, self.scheduler.now_ms) + duration_ms
+        self.scheduler.schedule(self.blocked_ms, self._run_blocked_events, self.blocked_until_ms)
 
     def pause(self) -> None:
         if self.is_active:
@@ -75,6 +87,8 @@ class Process:
     def _run_callback(self, callback: Callable, *arguments: object) -> None:
         if self._paused_events is not None:
             self._paused_events.append((callback, arguments))
+        elif self.blocked_until_ms:
+            self._blocked_events.append((callback, arguments))
         elif self.is_running:
             outer_name, self.scheduler.running_name = self.scheduler.running_name, self.name
             try:
@@ -82,6 +96,15 @@ class Process:
             except PowerLossError:
                 self.crash()
             self.scheduler.running_name = outer_name
+
+    def _run_blocked_events(self, blocked_until_ms: float) -> None:
+        """They share one flush, as they would in an event loop."""
+        if blocked_until_ms == self.blocked_until_ms:
+            events, self._blocked_events, self.blocked_until_ms = self._blocked_events, [], 0.0
+            delay_ms, self.flush_delay_ms = self.flush_delay_ms, self.flush_delay_ms or 0.1
+            for callback, arguments in events:
+                self._run_callback(callback, *arguments)
+            self.flush_delay_ms = delay_ms
 
     def _run_and_flush(self, callback: Callable, *arguments: object) -> None:
         callback(*arguments)

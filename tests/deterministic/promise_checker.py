@@ -28,7 +28,7 @@ from tests.deterministic.scheduler import require
 from tests.deterministic.version_checker import VersionChecker
 
 _MINIMUM_COHORT_SIZE = 500
-_EXPECTED_FAILURE_REASONS = ("fewer than 500 residents", "void results used up", "expired")
+_EXPECTED_FAILURE_REASONS = ("fewer than 500 residents", "expired")
 # Those that a released operator decodes, and that appear before any job does.
 _FORMAT_1_ENTRY = (
     entries.Genesis

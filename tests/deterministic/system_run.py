@@ -50,11 +50,15 @@ class SystemFaultInjector(FaultInjector):
             self.restore_node: 1,
             self.import_diaries: 1,
             self.start_twin: 0.5,
+            self.slow_down_disk: 0.5,
+            self.block_relays: 0.5,
         }
 
     def run_for(self, duration_ms: float) -> None:
         super().run_for(duration_ms)
         system = self._system
+        for operator in system.operators.values():
+            operator.write_ms = 0
         system.crash(system.nodes[len(self._founding_nodes) :])
         twin_names = {twin.name for twin in system.nodes[len(self._founding_nodes) :]}
         system.nodes = self._founding_nodes
@@ -67,6 +71,15 @@ class SystemFaultInjector(FaultInjector):
                 # Otherwise it notices the twin's session only at its next refresh, in a minute.
                 node.crash()
                 node.start()
+
+    def slow_down_disk(self) -> None:
+        self._choose_operator().write_ms = self._random.choice([0, 200, 500])
+
+    def block_relays(self) -> None:
+        """An operator hears no relay, or no relay hears it, until the network is next healed."""
+        sides = [list(self._system.relays), [self._choose_operator().name]]
+        self._random.shuffle(sides)
+        self._system.network.block(*sides)
 
     def restart_node(self) -> None:
         """Restart a node at once, and deliver its earlier frames again when it is ready."""

@@ -36,6 +36,25 @@ class OperatorState(StrEnum):
         return cls.CATCHING_UP
 
 
+class Impairment(StrEnum):
+    """Why an operator that is ready leaves the leadership to the others."""
+
+    SLOW_WRITES = "slow_writes"
+    MISSING_RELAYS = "missing_relays"
+
+
+_IMPAIRMENT_TEXTS: dict[str, tuple[str, str]] = {
+    Impairment.SLOW_WRITES: (
+        "writes its log far more slowly than the other operators",
+        "Check the disk of {}, and what else uses it.",
+    ),
+    Impairment.MISSING_RELAYS: (
+        "cannot exchange messages with relays that other operators hear",
+        "Check the network and the firewall between the relays and the peer address of {}.",
+    ),
+}
+
+
 class HealthState(StrEnum):
     HEALTHY = "healthy"
     DEGRADED = "degraded"
@@ -88,6 +107,8 @@ class Observation:
     has_clock_disagreement: bool = False
     awaited_resident_count: int = 0
     quarantined_count: int = 0
+    overdue_node_count: int = 0
+    impairments: Mapping[str, str] = field(default_factory=dict)
 
     @property
     def is_leader_lost(self) -> bool:
@@ -112,6 +133,7 @@ def assess_health(observation: Observation) -> Health:
     problems = (
         *_find_clock_problems(observation),
         *_find_operator_problems(observation),
+        *_find_impairments(observation),
         *_find_outdated_processes(observation),
         *_find_quarantines(observation),
         *_find_node_problems(observation),
@@ -242,6 +264,13 @@ def _find_operator_problems(observation: Observation) -> Iterator[Problem]:
         )
 
 
+def _find_impairments(observation: Observation) -> Iterator[Problem]:
+    for name, impairment in sorted(observation.impairments.items()):
+        if texts := _IMPAIRMENT_TEXTS.get(impairment):
+            cause = f"{name} {texts[0]}, so it avoids the leadership."
+            yield Problem(f"operator_{impairment}", cause, texts[1].format(name))
+
+
 def _find_outdated_processes(observation: Observation) -> Iterator[Problem]:
     names = list(observation.outdated_names)
     if observation.outdated_node_count:
@@ -306,7 +335,14 @@ def _find_node_problems(observation: Observation) -> Iterator[Problem]:
             "addresses`, and renew the operators' credentials.",
         )
     job_counts = observation.job_counts
-    if observation.slow_node_count and (job_counts["running"] or job_counts["stalled"]):
+    if count := observation.overdue_node_count:
+        yield Problem(
+            "nodes_overdue",
+            f"Hung or far too slow, although connected: {_format_count(count, 'data node')}. Jobs "
+            "treat such a node as absent, and wait for it unless they can spare its residents.",
+            "Ask the hosts of the overdue nodes to check their load, and to restart them.",
+        )
+    elif observation.slow_node_count and (job_counts["running"] or job_counts["stalled"]):
         yield Problem(
             "nodes_slow",
             f"Jobs are waiting for {_format_count(observation.slow_node_count, 'slow data node')}.",

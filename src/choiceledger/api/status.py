@@ -34,6 +34,8 @@ class OperatorReport(msgspec.Struct, frozen=True):
         has_clock_disagreement: the clocks that this operator hears do not determine the time.
         awaited_resident_count: the residents of revoked nodes who are neither moved nor retired.
         quarantined_count: the nodes, relays and operators that repeated faults have excluded.
+        overdue_node_count: the nodes that send heartbeats but miss their deadlines.
+        impairments: by operator, its `Impairment`.
     """
 
     name: str
@@ -67,6 +69,8 @@ class OperatorReport(msgspec.Struct, frozen=True):
     has_clock_disagreement: bool = False
     awaited_resident_count: int = 0
     quarantined_count: int = 0
+    overdue_node_count: int = 0
+    impairments: dict[str, str] = {}
 
     def count_jobs(self) -> dict[str, int]:
         return self.job_counts | {
@@ -102,6 +106,8 @@ class OperatorReport(msgspec.Struct, frozen=True):
             has_clock_disagreement=self.has_clock_disagreement,
             awaited_resident_count=self.awaited_resident_count,
             quarantined_count=self.quarantined_count,
+            overdue_node_count=self.overdue_node_count,
+            impairments=self.impairments,
         )
 
 
@@ -123,6 +129,7 @@ class JobReport(msgspec.Struct, frozen=True):
 class NodeState(StrEnum):
     MISSING = "missing"
     SLOW = "slow"
+    OVERDUE = "overdue"
     OUTDATED = "outdated"
     QUARANTINED = "quarantined"
 

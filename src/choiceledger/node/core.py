@@ -99,6 +99,8 @@ class NodeCore:
         self.sync = LedgerSync(name, signer, store, checkpoint, self.histories, send, random_bytes)
         self.active_job_ids: tuple[str, ...] = ()
         self.import_counter = store.import_counter
+        # As in NodeHeartbeat. The driver sets it, and it must depend on no diary.
+        self.work_size = 0
         self.presence_history = PresenceHistory(presence_record)
         self.presence_history.set_residents(_list_resident_ids(store))
         self._send = send
@@ -325,7 +327,12 @@ class NodeCore:
         job_hashes = tuple(_get_newest_query(each).job_hash for each in self._queries.values())
         percent = self.presence_history.absence_percent
         return NodeHeartbeat(
-            readiness.view_id, readiness.session_index, QUERY_VERSION, job_hashes, percent
+            readiness.view_id,
+            readiness.session_index,
+            QUERY_VERSION,
+            job_hashes,
+            percent,
+            self.work_size,
         )
 
     def _send_heartbeat_if_changed(self) -> None:

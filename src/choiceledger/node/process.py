@@ -119,6 +119,7 @@ class _NodeDriver:
             read_presence(self._presence_path),
             self._history_file.read_copy(credentials.genesis_hash),
         )
+        self._update_work_size()
         self._saved_keys = self._records.read_enrolled_keys()
         self._core.sync.enrolled_keys = dict(self._saved_keys)
         self._core.sync.load_version = self._versions.load_version
@@ -199,6 +200,7 @@ class _NodeDriver:
         with contextlib.suppress(StoreChangedError):
             if self._store.read_import_counter() != self._core.import_counter:
                 self._core.set_store(self._load_current_store(), now_ms)
+                self._update_work_size()
                 self._note_recorded_erasures()
                 self.worker.notify_change()
             elif self._has_changed_version():
@@ -351,6 +353,13 @@ class _NodeDriver:
         work_id = hashlib.sha256(work).digest()
         source = PaddedSource(create_source, diaries, trip_capacity, shard_count, context, work_id)
         return source.sum_slices
+
+    def _update_work_size(self) -> None:
+        diaries, fixed = self._core.sync.store.diaries, self._fixed_capacity
+        capacity = self._compute_capacity(diaries)
+        if fixed:
+            capacity = fixed.compute_node_capacity(diaries.resident_count)
+        self._core.work_size = capacity // self._padding_context.memory.process_count
 
     def _compute_capacity(self, diaries: Diaries) -> int:
         """diaries are those of one shard, once the node has shards."""

@@ -23,7 +23,7 @@ from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.commands import CommandRouter
 from choiceledger.operator.divergence import DivergenceMonitor
-from choiceledger.operator.handover import Handover
+from choiceledger.operator.handover import Handover, TimedStorage
 from choiceledger.operator.keys import KeyKeeper, KeyStore
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
 from choiceledger.operator.messages import (
@@ -66,6 +66,7 @@ from choiceledger.protocol.messages import (
     OperatorList,
     OperatorToRelay,
     PartialSum,
+    Ping,
     QueryProgress,
     RelayedSyncRequest,
     RelayStatus,
@@ -75,7 +76,7 @@ from choiceledger.protocol.messages import (
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_MS = 20
-_OPERATOR_LIST_INTERVAL_MS = 2000
+_OPERATOR_LIST_INTERVAL_MS = 500
 
 
 @dataclass(frozen=True)
@@ -119,11 +120,12 @@ class OperatorCore:
         self.name = name
         self.announced_state = ""
         self.is_code_replaced = False
+        storage = TimedStorage(environment.storage, environment.read_wall_clock_ms)
         self.replica = Replica(
             name,
             genesis_hash,
             bootstrap_members,
-            environment.storage,
+            storage,
             random,
             now_ms,
             WallClocks(environment.read_wall_clock_ms, self._read_agreed_time_ms),
@@ -153,7 +155,7 @@ class OperatorCore:
             environment.transfer_lag_entry_count,
         )
         self._divergence = DivergenceMonitor(self.ledger)
-        self._handover = Handover(self.ledger, self.peers)
+        self._handover = Handover(self.ledger, self.peers, storage)
         self._relay_names: set[str] = set()
         self._tasks: _LeaderTasks | None = None
         # The term that this operator has won, and the index that it must apply before it acts.
@@ -194,6 +196,8 @@ class OperatorCore:
             fleet.outdated_relays,
             heartbeat is not None and heartbeat.is_fleet_known,
             self.peers.has_clock_disagreement(),
+            fleet.overdue_node_count,
+            self._handover.get_impairments(),
         )
 
     def list_node_presences(self) -> list[NodePresence] | None:
@@ -225,6 +229,8 @@ class OperatorCore:
                 self.replica.receive(sender_name, message, now_ms)
             case PeerHeartbeat():
                 self.peers.record_heartbeat(sender_name, message)
+                if message.resigned_term == self.replica.term:
+                    self.replica.handle_disconnect(sender_name, now_ms)
                 self.replica.lease.discard_late_upgrade(message.epoch_times_ms)
                 if message.decisions:
                     self._divergence.compare_digest(sender_name, *message.decisions)
@@ -254,7 +260,11 @@ class OperatorCore:
 
     def receive_from_relay(self, relay_name: str, message: RelayToOperator, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
-        if self._tasks is None or relay_name in self.ledger.revoked_names:
+        if relay_name in self.ledger.revoked_names:
+            return
+        if isinstance(message, Ping):
+            self._handover.record_relay(relay_name)
+        if self._tasks is None:
             return
         match message:
             case QueryProgress() | PartialSum():
@@ -290,7 +300,8 @@ class OperatorCore:
         self._shares.tick()
         self._planners.tick()
         self._fault_log.tick()
-        self._handover.tick(self.is_code_replaced)
+        if self._handover.tick(self.is_code_replaced):
+            self._heartbeat_due_ms = now_ms
         if tasks := self._update_tasks():
             tasks.fleet.tick(self.peers.compute_time_ms)
             tasks.coordinator.tick()
@@ -371,6 +382,8 @@ class OperatorCore:
             tuple(self.peers.list_reachable_peers()),
             (self.ledger.get_checkpoint(), self.ledger.state.decision_digest),
             self.replica.lease.epoch_times_ms,
+            self._handover.condition if self.replica.is_recovered else None,
+            self._handover.resigned_term,
         )
 
     def _send_heartbeats(self, now_ms: float) -> None:
@@ -383,7 +396,7 @@ class OperatorCore:
         if now_ms >= self._operator_list_due_ms and (membership := self.replica.membership):
             self._operator_list_due_ms = now_ms + _OPERATOR_LIST_INTERVAL_MS
             for relay_name in sorted(self._relay_names - self.ledger.revoked_names):
-                environment.send_to_relay(relay_name, OperatorList(membership.members))
+                environment.send_to_relay(relay_name, OperatorList(membership.members, True))
 
     def _update_tasks(self) -> _LeaderTasks | None:
         """Lead the search once every entry of earlier terms has been applied."""

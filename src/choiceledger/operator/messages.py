@@ -20,6 +20,15 @@ class FleetSummary(msgspec.Struct, frozen=True, array_like=True):
     slow_node_count: int = 0
     outdated_node_count: int = 0
     outdated_relays: tuple[str, ...] = ()
+    overdue_node_count: int = 0
+
+
+class Condition(msgspec.Struct, frozen=True, array_like=True):
+    """How well an operator could lead. `handover` defines the fields."""
+
+    relay_count: int = 0
+    write_ms: int = 0
+    impairment: str = ""
 
 
 class PeerHeartbeat(WireMessage, frozen=True):
@@ -33,6 +42,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
         reachable_names: the operators that the sender hears, or None from an earlier release.
         decisions: the position of the sender's state, and its decision_digest.
         epoch_times_ms: as in DurableState.
+        resigned_term: the latest term in which the sender has stepped down by itself.
     """
 
     time_ms: int
@@ -44,6 +54,8 @@ class PeerHeartbeat(WireMessage, frozen=True):
     reachable_names: tuple[str, ...] | None = None
     decisions: tuple[Checkpoint, bytes] | None = None
     epoch_times_ms: dict[int, int] = {}
+    condition: Condition | None = None
+    resigned_term: int = 0
 
     @property
     def is_fleet_known(self) -> bool:

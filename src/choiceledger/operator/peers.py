@@ -6,11 +6,13 @@ from typing import NamedTuple
 
 from choiceledger.ledger.entries import FORMAT_VERSION
 from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.operator.messages import PeerHeartbeat
+from choiceledger.operator.messages import Condition, PeerHeartbeat
 
 PEER_HEARTBEAT_INTERVAL_MS = 200
 MAX_CLOCK_DIFFERENCE_MS = 60_000
 _PEER_TIMEOUT_MS = 1000
+# An operator with slow writes reads its peers' heartbeats late.
+_CONDITION_TIMEOUT_MS = 3000
 
 
 class _Reading(NamedTuple):
@@ -50,6 +52,16 @@ class PeerMonitor:
 
     def get_peer_states(self) -> dict[str, str]:
         return {name: each.heartbeat.state for name, each in self._get_fresh_readings().items()}
+
+    def get_conditions(self) -> dict[str, Condition]:
+        """Return those of the members that are ready to lead, as far as they have said."""
+        oldest_ms = self._ledger.now_ms - _CONDITION_TIMEOUT_MS
+        names = self._ledger.state.membership.names
+        return {
+            name: each.heartbeat.condition
+            for name, each in self._readings.items()
+            if each.heartbeat.condition and each.received_ms > oldest_ms and name in names
+        }
 
     def get_snapshot_indices(self) -> dict[str, int]:
         """Return the offers of members. Nobody else is trusted with the state."""

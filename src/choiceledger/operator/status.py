@@ -11,6 +11,7 @@ class OperatorStatus(msgspec.Struct, frozen=True):
 
     Attributes:
         outdated_operators: the members, old or silent, that keep the ledger at an earlier format.
+        impairments: by name, why an operator avoids the leadership.
     """
 
     name: str
@@ -29,3 +30,5 @@ class OperatorStatus(msgspec.Struct, frozen=True):
     outdated_relays: tuple[str, ...] = ()
     is_fleet_known: bool = True
     has_clock_disagreement: bool = False
+    overdue_node_count: int = 0
+    impairments: dict[str, str] = {}

@@ -94,9 +94,10 @@ class View(WireMessage, frozen=True):
 
 
 class OperatorList(WireMessage, frozen=True):
-    """Tells a relay whom to connect to. Every operator sends it."""
+    """Tells a relay whom to connect to. Every operator sends it, and expects a Ping if it asks."""
 
     members: tuple[Member, ...]
+    expects_ping: bool = False
 
 
 class NodeHeartbeat(WireMessage, frozen=True):
@@ -104,6 +105,7 @@ class NodeHeartbeat(WireMessage, frozen=True):
 
     job_hashes names the JobSubmitted entries that the node holds, and that queries may omit.
     absence_percent is the share of its presence history in which the node was absent.
+    work_size is the public number of trips to which each of its cores pads a query, or 0.
     """
 
     view_id: bytes
@@ -111,6 +113,7 @@ class NodeHeartbeat(WireMessage, frozen=True):
     query_version: int = 1
     job_hashes: tuple[bytes, ...] = ()
     absence_percent: Annotated[int, msgspec.Meta(ge=0, le=MAX_ABSENCE_PERCENT)] = 0
+    work_size: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class Ping(WireMessage, frozen=True):
@@ -138,6 +141,7 @@ class RelayStatus(WireMessage, frozen=True):
         lagging_nodes: the nodes that an open query has been waiting for unusually long.
         has_regained_nodes: whether every node that was ready in an earlier view is ready or silent.
         absence_percents: one byte for each of ready_nodes, from its heartbeat.
+        overdue_nodes: those of ready_nodes that have missed their deadlines.
     """
 
     view_id: bytes
@@ -149,6 +153,7 @@ class RelayStatus(WireMessage, frozen=True):
     lagging_nodes: tuple[str, ...] = ()
     has_regained_nodes: bool = False
     absence_percents: bytes = b""
+    overdue_nodes: tuple[str, ...] = ()
 
 
 class ResidentLookup(msgspec.Struct, frozen=True, array_like=True):
@@ -346,7 +351,8 @@ class QueryBatch(WireMessage, frozen=True):
     """A query for one relay's nodes, each given as (name, session index, eligibility bytes).
 
     masked_word_count includes the check words. Without allows_late_nodes, the leader needs no
-    QueryProgress until only silent nodes are awaited.
+    QueryProgress until only silent nodes are awaited. omitted_nodes are the overdue ones that the
+    job can spare. A repeated batch may change them.
     """
 
     query: CommittedQuery
@@ -356,6 +362,7 @@ class QueryBatch(WireMessage, frozen=True):
     nodes: tuple[tuple[str, int, int], ...]
     eligibility: bytes
     allows_late_nodes: bool = True
+    omitted_nodes: tuple[str, ...] = ()
 
 
 class NodeQuery(WireMessage, frozen=True):
@@ -454,7 +461,13 @@ OperatorToRelay = (
     FaultNotice | View | OperatorList | SyncReply | HistoryPage | QueryBatch | QueryCutoff
 )
 RelayToOperator = (
-    FaultReport | RelayStatus | RelayedSyncRequest | HistoryRequest | QueryProgress | PartialSum
+    FaultReport
+    | RelayStatus
+    | RelayedSyncRequest
+    | HistoryRequest
+    | QueryProgress
+    | PartialSum
+    | Ping
 )
 RelayToNode = FaultNotice | View | SyncReply | HistoryPage | NodeQuery | LateNotice | Ping
 NodeToRelay = FaultReport | NodeHeartbeat | SyncRequest | HistoryRequest | NodeAnswer | Ping

@@ -17,6 +17,7 @@ from choiceledger.protocol.messages import (
     count_residents,
 )
 from choiceledger.queries.node_weights import MAX_WEIGHT
+from choiceledger.relay.deadlines import PeerTimes
 
 _LAG_THRESHOLD_MS = 10_000
 
@@ -45,10 +46,10 @@ class Aggregation:
         batch: QueryBatch,
         sessions: Mapping[str, int],
         stragglers: Container[str],
-        deadline_ms: float,
+        now_ms: float,
     ) -> None:
         self.batch = batch
-        self.deadline_ms = deadline_ms
+        self.deadline_ms = now_ms + batch.timeout_ms
         self.pending: dict[str, _Part] = {}
         self.reported_progress: QueryProgress | None = None
         self._late_positions: tuple[int, ...] = ()
@@ -68,6 +69,8 @@ class Aggregation:
                 )
             offset += size
         self.awaited = dict.fromkeys(name for name in self.pending if name not in stragglers)
+        node_count = sum(self.pending[name].eligible_count > 0 for name in self.awaited)
+        self.peer_times = PeerTimes(batch.job_id, now_ms, node_count)
 
     def is_corrupt(self, name: str, answer: NodeAnswer) -> bool:
         """Return whether answer is one that could be added, but for its check words."""
@@ -114,6 +117,13 @@ class Aggregation:
             self.awaited.pop(name, None)
         return was_open and not self.awaited
 
+    def release_nodes(self, names: Iterable[str]) -> bool:
+        """Like drop_nodes, but an answer of names still counts while others are awaited."""
+        was_open = bool(self.awaited)
+        for name in names:
+            del self.awaited[name]
+        return was_open and not self.awaited
+
     def take_progress(self, is_silent: Callable[[str], bool]) -> QueryProgress | None:
         """Return the counts, if they have changed and could decide a cutoff."""
         parts = self._iterate_responsive_parts(is_silent)
@@ -149,7 +159,7 @@ class Aggregation:
 
     def list_lagging_nodes(self, now_ms: float) -> list[str]:
         """Return the awaited nodes of a long query, unless it is long for most of its nodes."""
-        is_long = now_ms >= self.deadline_ms - self.batch.timeout_ms + _LAG_THRESHOLD_MS
+        is_long = now_ms >= self.peer_times.sent_ms + _LAG_THRESHOLD_MS
         is_minority = 2 * len(self.awaited) <= len(self.batch.nodes) + 1
         return list(self.awaited) if is_long and is_minority else []
 

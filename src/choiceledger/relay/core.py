@@ -37,6 +37,7 @@ from choiceledger.protocol.messages import (
     View,
 )
 from choiceledger.relay.aggregation import Aggregation
+from choiceledger.relay.deadlines import Deadlines, NodeTimes
 from choiceledger.relay.link_timing import LinkTiming
 from choiceledger.relay.stragglers import Stragglers
 from choiceledger.relay.sync_window import SyncWindow
@@ -53,7 +54,7 @@ _ACTIVE_KEEPALIVE_INTERVAL_MS = 350
 _MAX_DISCONNECTED_NODE_COUNT = 256
 _NO_VIEW = View(0, b"", ())
 _ISOLATED_VIEW = View(0, b"", (), is_isolated=True)
-# Every operator sends an OperatorList every 2 s.
+# Every operator sends an OperatorList at least every 2 s.
 _OPERATOR_TIMEOUT_MS = 3000
 # Corrupt transfers with two nodes within this time count against the relay.
 _COMMON_CAUSE_WINDOW_MS = 3_600_000
@@ -70,6 +71,7 @@ class _Node:
     job_hashes: tuple[bytes, ...] = ()
     absence_percent: int = 0
     timing: LinkTiming = field(default_factory=LinkTiming)
+    answers: NodeTimes = field(default_factory=NodeTimes)
 
 
 class RelayCore:
@@ -106,6 +108,7 @@ class RelayCore:
         self._aggregations: dict[bytes, Aggregation] = {}
         self._oldest_open_indices: dict[str, int] = {}
         self._stragglers: dict[str, Stragglers] = {}
+        self._deadlines = Deadlines()
         # The node and the time of the latest corrupt transfer.
         self._last_corruption = "", -math.inf
 
@@ -142,6 +145,7 @@ class RelayCore:
                 node.timing.record_heartbeat(node.heard_ms)
                 node.query_version, node.job_hashes = message.query_version, message.job_hashes
                 node.absence_percent = message.absence_percent
+                node.answers.work_size = message.work_size
                 is_current = (
                     message.view_id == self._view.view_id
                     and message.query_version == self._view.query_version
@@ -163,6 +167,8 @@ class RelayCore:
 
     def receive_from_operator(self, name: str, message: OperatorToRelay) -> None:
         self._operator_heard_ms[name] = self._clock.elapsed_ms
+        if isinstance(message, OperatorList) and message.expects_ping:
+            self._send_to_operator(name, Ping(self._clock.elapsed_ms))
         match message:
             case QueryBatch() if message.query.view_id == self._view.view_id:
                 self._handle_batch(message)
@@ -206,13 +212,31 @@ class RelayCore:
                 self._status_due_ms = 0
                 self._report_if(aggregation.drop_nodes(list(aggregation.pending)), aggregation)
             elif aggregation.awaited:
-                self._report_progress(aggregation)
+                self._check_deadlines(aggregation)
+                if aggregation.awaited:
+                    self._report_progress(aggregation)
         self._sync_window.expire_requests(elapsed_ms)
         self._forward_sync_requests()
         if self._returning_names:
             self._update_returning_nodes()
         if elapsed_ms >= self._status_due_ms:
             self._send_status()
+
+    def _check_deadlines(self, aggregation: Aggregation) -> None:
+        now_ms, peers = self._clock.elapsed_ms, aggregation.peer_times
+        if not peers.is_known:
+            peers.duration_ms = now_ms - peers.sent_ms
+            return
+        ended_names = []
+        for name in aggregation.awaited:
+            node = self._nodes[name].answers
+            if name in aggregation.batch.omitted_nodes and node.is_overdue:
+                if self._deadlines.end_wait(node, peers, now_ms):
+                    ended_names.append(name)
+            elif self._deadlines.check_node(node, peers, now_ms):
+                logger.warning("Node %s sends heartbeats, but has missed its deadlines", name)
+                self._status_due_ms = 0
+        self._report_if(aggregation.release_nodes(ended_names), aggregation)
 
     def _update_returning_nodes(self) -> None:
         self._returning_names = {
@@ -246,6 +270,7 @@ class RelayCore:
                 del self._stragglers[job_id]
                 self._oldest_open_indices.pop(job_id, None)
             self._discard_ended_queries()
+            self._deadlines.discard_jobs(view.active_job_ids)
         self._view = view
         for name in self._nodes:
             self._send_to_node(name, view)
@@ -263,8 +288,10 @@ class RelayCore:
         busy_names = self._find_busy_nodes(batch) if aggregation else set()
         if aggregation is None:
             sessions = {name: node.session_index for name, node in self._nodes.items()}
-            aggregation = Aggregation(batch, sessions, stragglers.probes, now_ms + batch.timeout_ms)
+            aggregation = Aggregation(batch, sessions, stragglers.probes, now_ms)
             self._aggregations[batch.query.hash] = aggregation
+            self._deadlines.add_query(aggregation.peer_times)
+        aggregation.batch = replace(aggregation.batch, omitted_nodes=batch.omitted_nodes)
         for name, part in aggregation.pending.items():
             if name in busy_names:
                 continue
@@ -326,6 +353,8 @@ class RelayCore:
                 self._send_query(name, aggregation.pending[name].query)
                 return
             answer = replace(answer, masked_words=b"")
+        if answer.masked_words:
+            self._record_answer_time(name, aggregation)
         for job_id, stragglers in self._stragglers.items():
             is_open = aggregation is not None and aggregation.batch.job_id == job_id
             if aggregation and aggregation.batch.query.open_predecessor_index:
@@ -336,6 +365,16 @@ class RelayCore:
                 self._status_due_ms = 0
         if aggregation:
             self._report_if(aggregation.add_answer(name, answer), aggregation)
+
+    def _record_answer_time(self, name: str, aggregation: Aggregation | None) -> None:
+        node, now_ms = self._nodes[name].answers, self._clock.elapsed_ms
+        was_overdue = node.is_overdue
+        if aggregation and (part := aggregation.pending.get(name)):
+            peers = aggregation.peer_times
+            self._deadlines.record_answer(node, peers, part.eligible_count > 0, now_ms)
+        node.answered_ms = now_ms
+        if node.is_overdue != was_overdue:
+            self._status_due_ms = 0
 
     def _report_corrupt_transfer(self, name: str, query_index: int) -> None:
         """A corrupt query or answer may be due to the node's memory or to the relay's.
@@ -386,6 +425,7 @@ class RelayCore:
             tuple(name for each in aggregations for name in each.list_lagging_nodes(now_ms)),
             self._has_regained_nodes,
             bytes(node.absence_percent for _, node in nodes if node.session_index),
+            tuple(name for name, node in nodes if node.session_index and node.answers.is_overdue),
         )
         self._send_to_leader(status)
 

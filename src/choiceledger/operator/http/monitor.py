@@ -109,6 +109,8 @@ class Monitor:
             expected_relay_count=len(service.credentials.relay_addresses),
             has_clock_disagreement=status.has_clock_disagreement,
             awaited_resident_count=sum(x.awaited_count for x in list_revoked_nodes(service.state)),
+            overdue_node_count=status.overdue_node_count,
+            impairments=status.impairments,
             quarantined_count=len(
                 service.state.faults.quarantined_names - service.state.revoked_names
             ),
@@ -182,6 +184,8 @@ def _classify_node(node: NodePresence, is_quarantined: bool) -> NodeState | None
         return NodeState.OUTDATED
     if not node.is_ready:
         return NodeState.MISSING
+    if node.is_overdue:
+        return NodeState.OVERDUE
     return NodeState.SLOW if node.is_slow else None
 
 

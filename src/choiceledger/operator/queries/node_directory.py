@@ -69,6 +69,7 @@ class NodeDirectory:
 
     Attributes:
         arrival_ms: when the number of ready nodes last rose, or that of stragglers fell.
+        overdue_names: the ready nodes that have missed their deadlines at their relays.
     """
 
     def __init__(
@@ -81,6 +82,7 @@ class NodeDirectory:
         self.view = View(0, b"", ())
         self.summary = FleetSummary()
         self.arrival_ms = self.view_started_ms = ledger.now_ms
+        self.overdue_names = frozenset[str]()
         self._ledger = ledger
         self._send = send
         self._connected_names = relay_names
@@ -132,16 +134,18 @@ class NodeDirectory:
             self.arrival_ms = now_ms
         relay.silence.record_gap(now_ms - relay.heard_ms)
         relay.heard_ms, relay.status = now_ms, status
+        self._update_overdue_names()
         ready_names = (name for name, _ in status.ready_nodes)
         self._absence_percents.update(zip(ready_names, status.absence_percents, strict=False))
         for name, silence_ms in status.unready_nodes:
             self._record_heard_time(name, now_ms - silence_ms)
-        for names in (status.lagging_nodes, *status.stragglers.values()):
+        for names in (status.lagging_nodes, status.overdue_nodes, *status.stragglers.values()):
             self._slow_ms.update(dict.fromkeys(names, now_ms))
 
     def remove_relay(self, relay_name: str) -> None:
         if relay := self._relays.pop(relay_name, None):
             self._assigned_revision = None
+            self._update_overdue_names()
             for name, _ in relay.status.ready_nodes:
                 self._record_heard_time(name, relay.heard_ms)
 
@@ -170,6 +174,7 @@ class NodeDirectory:
         view = View(term, view_id, job_ids, QUERY_VERSION, self._tally, serves_histories=True)
         if view_id != self.view.view_id:
             self._relays, self._assigned_revision, self.summary = {}, None, FleetSummary()
+            self.overdue_names = frozenset()
             self.arrival_ms = self.view_started_ms = self._ledger.now_ms
         if view != self.view:
             self.view = view
@@ -215,6 +220,14 @@ class NodeDirectory:
             ]
         return is_ready
 
+    def find_nodes(self, names: Iterable[str]) -> NDArray[np.bool_]:
+        """Return whether each node is one of names."""
+        registry = self._ledger.state.registry
+        is_named = np.zeros(len(registry.nodes), np.bool_)
+        nodes = filter(None, map(registry.nodes_by_name.get, names))
+        is_named[[node.index for node in nodes]] = True
+        return is_named
+
     def get_absence_percents(self) -> NDArray[np.float64]:
         """Return what each node last reported, or NaN if it has not been ready in this term."""
         nodes = self._ledger.state.registry.nodes
@@ -251,6 +264,7 @@ class NodeDirectory:
                 name in slow_names,
                 None if heard_ms is None else wall_clock_ms - int(now_ms - heard_ms),
                 name in outdated_names,
+                name in self.overdue_names,
             )
             presences.append(presence)
         return presences
@@ -278,7 +292,12 @@ class NodeDirectory:
             len(self._find_slow_nodes() - self._ledger.state.revoked_names),
             len(self._find_outdated_nodes() - self._ledger.state.revoked_names),
             self._list_outdated_relays(),
+            len(self.overdue_names - self._ledger.state.revoked_names),
         )
+
+    def _update_overdue_names(self) -> None:
+        lists = (relay.status.overdue_nodes for relay in self._relays.values())
+        self.overdue_names = frozenset(itertools.chain(*lists))
 
     def _list_outdated_relays(self) -> tuple[str, ...]:
         relays = sorted(self._relays.items())

@@ -12,6 +12,7 @@ class NodePresence(msgspec.Struct, frozen=True):
         last_heard_ms: the wall clock time of the node's last message to a relay, or None if
             neither this leader nor a running relay has heard it.
         is_outdated: whether the node stays out of queries until it is upgraded.
+        is_overdue: whether it sends heartbeats but misses its deadlines.
     """
 
     name: str
@@ -20,3 +21,4 @@ class NodePresence(msgspec.Struct, frozen=True):
     is_slow: bool
     last_heard_ms: int | None
     is_outdated: bool
+    is_overdue: bool = False

@@ -62,6 +62,7 @@ class OutageGate:
 
     Attributes:
         ended_ms: when the latest wait ended.
+        omitted_names: the overdue nodes for which the job's queries do not wait.
     """
 
     def __init__(
@@ -71,6 +72,8 @@ class OutageGate:
         propose_entry: Callable[[entries.Entry], int],
     ) -> None:
         self.ended_ms = -math.inf
+        self.omitted_names = frozenset[str]()
+        self._omission_key: object = None
         self._ledger, self._fleet, self._propose_entry = ledger, fleet, propose_entry
         self._eligible_counts = np.zeros(0, np.intp)
         self._count_key: object = None
@@ -81,12 +84,40 @@ class OutageGate:
         self._checked_ms = self._blocked_total_ms = 0.0
         self._returned_ms = self._report_ms = -math.inf
 
+    def find_awaited_nodes(self, job: Job) -> NDArray[np.bool_]:
+        is_awaited = self._fleet.find_ready_nodes(job.job_id)
+        if self.omitted_names:
+            is_awaited &= ~self._fleet.find_nodes(self.omitted_names)
+        return is_awaited
+
+    def update_omissions(
+        self, job: Job, time_ms: int, is_waiting_for: Callable[[frozenset[str]], bool]
+    ) -> bool:
+        """Omit the overdue nodes if the job could spare them as absent. Return whether that is new.
+
+        Otherwise its open query waits for them, and the job is paused as for an outage.
+        """
+        names, previous_names = self._fleet.overdue_names, self.omitted_names
+        key = names, bool(names) and self._ledger.now_ms // _UPDATE_INTERVAL_MS
+        if key == self._omission_key:
+            return False
+        self._omission_key, self.omitted_names = key, names
+        if names:
+            counts = self._get_eligible_counts(job, time_ms)
+            missing_counts = counts * ~self.find_awaited_nodes(job)
+            arguments = job, missing_counts, int(counts.sum()), time_ms
+            if self._must_wait(*arguments, Silences()):
+                self.omitted_names = frozenset()
+                if is_waiting_for(names):
+                    self.report_outage(*arguments)
+        return self.omitted_names != previous_names
+
     def admit_query(self, job: Job, time_ms: int) -> bool:
         """Return whether a job without queries may open one. Otherwise it may be paused."""
         now_ms, was_blocked = self._ledger.now_ms, self._is_blocked
         self._blocked_total_ms += was_blocked * (now_ms - self._checked_ms)
         self._checked_ms = now_ms
-        is_awaited = self._fleet.find_ready_nodes(job.job_id)
+        is_awaited = self.find_awaited_nodes(job)
         counts = np.zeros(len(is_awaited), np.intp)
         if not is_awaited.all():
             counts = self._get_eligible_counts(job, time_ms)
@@ -129,7 +160,7 @@ class OutageGate:
         for index, listed_ms in self._ledger.state.registry.absence_times_ms.items():
             if silence_ms[index] < OUTAGE_WAIT_MS and not is_ready[index]:
                 silence_ms[index] = OUTAGE_WAIT_MS + max(time_ms - listed_ms, 0)
-        is_straggler = is_ready & ~self._fleet.find_ready_nodes(job.job_id)
+        is_straggler = is_ready & ~self.find_awaited_nodes(job)
         silence_ms[is_straggler | (missing_counts == 0)] = np.nan
         is_grouped, is_recent = find_silent_groups(silence_ms), silence_ms < OUTAGE_WAIT_MS
         # Most groups of a coincidence dissolve in the wait.
@@ -185,7 +216,7 @@ class OutageGate:
 
     def compute_calibration(self, job: Job, silent_indices: NDArray[np.intp]) -> WeightCalibration:
         """Return the weights by which the nodes that will probably answer stand for the others."""
-        is_present = self._fleet.find_ready_nodes(job.job_id)
+        is_present = self.find_awaited_nodes(job)
         is_present[silent_indices] = False
         if is_present.all():
             return WeightCalibration()
@@ -259,7 +290,7 @@ class AbsenceRecorder:
         now_ms, state = self._ledger.now_ms, self._ledger.state
         if now_ms < self._checked_ms + _UPDATE_INTERVAL_MS:
             return
-        is_unready = ~self._fleet.find_ready_nodes()
+        is_unready = ~self._fleet.find_ready_nodes() | self._find_small_overdue_nodes()
         # Counting checks instead of elapsed time keeps a paused leader from blaming the nodes.
         unready_ms = extend_column(self._unready_ms, len(is_unready)) + _UPDATE_INTERVAL_MS
         self._unready_ms, self._checked_ms = unready_ms * is_unready, now_ms
@@ -275,6 +306,17 @@ class AbsenceRecorder:
             self._next_entry_ms = now_ms + _ABSENCE_INTERVAL_MS_PER_NODE * len(is_absent)
             node_indices = encode_indices(np.flatnonzero(is_absent))
             self._ledger.propose(entries.AbsentNodesListed(node_indices, time_ms))
+
+    def _find_small_overdue_nodes(self) -> NDArray[np.bool_]:
+        """Jobs wait for a larger one anyway, and a week on the list would end that silently."""
+        is_small, consent = (
+            self._fleet.find_nodes(self._fleet.overdue_names),
+            self._ledger.state.consent,
+        )
+        max_count = entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT * len(consent) / 100
+        for index in np.flatnonzero(is_small).tolist():
+            is_small[index] = len(consent.get_roster(index)) <= max_count
+        return is_small
 
 
 def _describe_outage(job: Job, missing_counts: MissingCounts, eligible_count: int) -> str:

@@ -43,6 +43,8 @@ _MAX_RESUMED_QUERY_AGE_MS = 15_000
 _TARGET_LATENCY_MS = 4000
 _TARGET_LATENCY_TIMEOUT_FRACTION = 0.25
 _MAX_DEPTH_GROWTH_FACTOR = 4
+# A job is reported as paused once a query has waited for an overdue node for this long.
+_OVERDUE_REPORT_MS = 5000
 
 
 @dataclass(frozen=True)
@@ -123,6 +125,8 @@ class QueryPipeline:
 
         Raise RejectedError instead of proposing an entry that is invalid or too large.
         """
+        if not job.is_queued:
+            self._omit_overdue_nodes(job, time_ms)
         self._collect_sums(job, time_ms)
         queries, incumbent = job.queries, job.incumbent
         if job.query and job.query.seal:
@@ -150,6 +154,19 @@ class QueryPipeline:
         self.proposed_index = self._ledger.propose(entry, record_outcome)
         return self.proposed_index
 
+    def _omit_overdue_nodes(self, job: Job, time_ms: int) -> None:
+        def is_waiting_for(names: frozenset[str]) -> bool:
+            run = job.query and self._runs.get(job.query.index)
+            if not (job.query and run and run.sums):
+                return False
+            is_old = time_ms >= job.query.entry.time_ms + _OVERDUE_REPORT_MS
+            return is_old and run.sums.is_waiting_for(names)
+
+        if self._outage.update_omissions(job, time_ms, is_waiting_for):
+            for run in self._runs.values():
+                if run.sums:
+                    run.sums.omit_nodes(self._outage.omitted_names)
+
     def _collect_sums(self, job: Job, time_ms: int) -> None:
         """Forget the queries that have ended, and start or continue the exchanges of the others."""
         context, earlier_runs, predecessor_index = self._context, self._runs, 0
@@ -164,7 +181,13 @@ class QueryPipeline:
                     count = self._outage.count_spare_residents(job, query.eligible_count, time_ms)
                     calibration = self._outage.compute_calibration(job, self._silent_indices)
                     run.sums = SumCollection(
-                        self._ledger, self._fleet, context.faults, *arguments, count, calibration
+                        self._ledger,
+                        self._fleet,
+                        context.faults,
+                        *arguments,
+                        count,
+                        calibration,
+                        self._outage.omitted_names,
                     )
                 run.shares = run.shares or ShareCollection(
                     self._ledger,
@@ -241,7 +264,7 @@ class QueryPipeline:
 
     def _create_opening(self, job: Job, plan: QueryPlan, time_ms: int) -> entries.QueryOpened:
         state = self._ledger.state
-        awaited_count = max(1, int(self._fleet.find_ready_nodes(job.job_id).sum()))
+        awaited_count = max(1, int(self._outage.find_awaited_nodes(job).sum()))
         # A margin for nodes that fail in mid-query costs noise, so it grows only when needed.
         margin_percent = min(32, 2 * 4 ** min(self._node_shortage_count, 2))
         quorum_percent = state.jobs.limits.search_quorum_percent if plan.is_search else 100

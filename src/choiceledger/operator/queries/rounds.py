@@ -75,6 +75,7 @@ class SumCollection:
         open_predecessor_index: int,
         spare_count: int,
         calibration: WeightCalibration,
+        omitted_names: frozenset[str],
     ) -> None:
         """spare_count is how many eligible residents the seal may leave unreachable."""
         self.view_id, self.calibration = fleet.view.view_id, calibration
@@ -120,6 +121,7 @@ class SumCollection:
                 assignment.nodes,
                 np.packbits(eligible.take(assignment.resident_indices)).tobytes(),
                 allows_late_nodes=query.entry.quorum_percent < 100,
+                omitted_nodes=tuple(sorted(omitted_names)),
             )
             send(relay_name, batch)
         counts = {
@@ -178,6 +180,16 @@ class SumCollection:
             self._retry_ms, self._sent_cutoffs = now_ms + _BATCH_RETRY_INTERVAL_MS, {}
             for relay_name, batch in self._unanswered.items():
                 self._send(relay_name, batch)
+
+    def omit_nodes(self, names: frozenset[str]) -> None:
+        """Tell the relays of a change in the overdue nodes that the job can spare."""
+        for relay_name, batch in self._unanswered.items():
+            self._unanswered[relay_name] = replace(batch, omitted_nodes=tuple(sorted(names)))
+            self._send(relay_name, self._unanswered[relay_name])
+
+    def is_waiting_for(self, names: frozenset[str]) -> bool:
+        """Return whether a relay with one of the nodes in names has yet to answer."""
+        return any(node[0] in names for batch in self._unanswered.values() for node in batch.nodes)
 
     def send_cutoff_if_due(self) -> None:
         if self._ledger.now_ms < self._quorum.cutoff_ms:

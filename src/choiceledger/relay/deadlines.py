@@ -1,0 +1,128 @@
+"""Finds the nodes that send heartbeats but hang, or compute far more slowly than their peers.
+
+A node pads its work to a public size, so its peers' answer times predict its own. A node that
+exceeds that *deadline* spends its credit, and is *overdue* once none is left. It stays overdue
+until it meets a deadline again. The leader decides whether a job can do without it.
+
+Every input is public: times of padded answers, and padded sizes. See journal/gray-failures.md.
+"""
+
+import math
+from collections import deque
+from collections.abc import Container
+from dataclasses import dataclass
+
+# A deadline is this long, plus a multiple of the predicted time. It covers a lossy link.
+_BASE_MS = 2000
+_DEADLINE_FACTOR = 4
+_MAX_CREDIT_MS = 6000
+_CREDIT_PER_MS = 0.02
+# A query that omits a node still waits for this multiple, so that the node can show its recovery.
+_OMITTED_FACTOR = 1.5
+# A node that is sound but slower than that gets a whole deadline at this interval.
+_RETRY_INTERVAL_MS = 600_000
+_RECENT_QUERY_COUNT = 64
+
+
+@dataclass(slots=True)
+class PeerTimes:
+    """The timely answers to one query, from the node_count nodes that have work for it.
+
+    duration_ms is that of the latest, or the time so far while most have yet to answer.
+    """
+
+    job_id: str
+    sent_ms: float
+    node_count: int
+    answer_count: int = 0
+    duration_ms: float = 0.0
+    max_work_size: int = 0
+
+    @property
+    def is_known(self) -> bool:
+        return 2 * self.answer_count >= max(self.node_count, 1)
+
+
+@dataclass(slots=True)
+class NodeTimes:
+    """One link's record. lateness_ms is the credit that was spent as of charged_ms."""
+
+    work_size: int = 0
+    answered_ms: float = -math.inf
+    lateness_ms: float = 0.0
+    charged_ms: float = 0.0
+    is_overdue: bool = False
+    retry_ms: float = 0.0
+
+    def compute_credit_ms(self, now_ms: float) -> float:
+        regained_ms = _CREDIT_PER_MS * (now_ms - self.charged_ms)
+        return _MAX_CREDIT_MS - max(self.lateness_ms - regained_ms, 0)
+
+    def charge_lateness(self, lateness_ms: float, now_ms: float) -> None:
+        credit_ms = self.compute_credit_ms(now_ms) - lateness_ms
+        self.lateness_ms, self.charged_ms = _MAX_CREDIT_MS - max(credit_ms, 0), now_ms
+        if credit_ms <= 0 and not self.is_overdue:
+            self.is_overdue, self.retry_ms = True, now_ms + _RETRY_INTERVAL_MS
+
+
+class Deadlines:
+    def __init__(self) -> None:
+        self._recent: deque[PeerTimes] = deque(maxlen=_RECENT_QUERY_COUNT)
+
+    def add_query(self, peers: PeerTimes) -> None:
+        self._recent.append(peers)
+
+    def record_answer(
+        self, node: NodeTimes, peers: PeerTimes, has_work: bool, now_ms: float
+    ) -> None:
+        """has_work says whether node has eligible residents, so that its time predicts others."""
+        if (lateness_ms := self._measure_lateness(node, peers, now_ms)) > 0:
+            node.charge_lateness(lateness_ms, now_ms)
+            return
+        node.is_overdue = False
+        if has_work:
+            peers.answer_count += 1
+            peers.duration_ms = now_ms - peers.sent_ms
+            peers.max_work_size = max(peers.max_work_size, node.work_size)
+
+    def check_node(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> bool:
+        """Return whether node, for which the query of peers waits, has just become overdue."""
+        if node.is_overdue:
+            return False
+        lateness_ms = self._measure_lateness(node, peers, now_ms)
+        if lateness_ms > node.compute_credit_ms(now_ms):
+            node.charge_lateness(lateness_ms, now_ms)
+        return node.is_overdue
+
+    def end_wait(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> bool:
+        """Return whether a query that omits node has waited long enough for it."""
+        if not peers.is_known:
+            return False
+        if now_ms < node.retry_ms:
+            return now_ms >= peers.sent_ms + _OMITTED_FACTOR * _predict_ms(node, peers, 1)
+        if self._measure_lateness(node, peers, now_ms) <= 0:
+            return False
+        node.retry_ms = now_ms + _RETRY_INTERVAL_MS
+        return True
+
+    def discard_jobs(self, active_job_ids: Container[str]) -> None:
+        recent = (each for each in self._recent if each.job_id in active_job_ids)
+        self._recent = deque(recent, _RECENT_QUERY_COUNT)
+
+    def _measure_lateness(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> float:
+        """A node that answers other queries makes progress, and any recent one may occupy it."""
+        start_ms = max(peers.sent_ms, node.answered_ms)
+        if not peers.is_known or now_ms <= start_ms + _BASE_MS:
+            return 0
+        job_count = len({each.job_id for each in self._recent})
+        deadline_ms = _BASE_MS + max(
+            min(each.sent_ms, start_ms) + _DEADLINE_FACTOR * _predict_ms(node, each, job_count)
+            for each in (peers, *self._recent)
+        )
+        return now_ms - deadline_ms
+
+
+def _predict_ms(node: NodeTimes, peers: PeerTimes, job_count: int) -> float:
+    """A node that is larger than every peer may have a backlog of job_count queries."""
+    ratio = node.work_size / peers.max_work_size if peers.max_work_size else 1
+    return peers.duration_ms * (1 + job_count * max(ratio - 1, 0))

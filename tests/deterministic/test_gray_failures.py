@@ -1,0 +1,217 @@
+"""Machines that half work, each under a load of jobs, reads and revocations.
+
+The invariants are checked throughout, and every revocation must be answered within 10 s.
+"""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from choiceledger.api.health import Impairment
+from choiceledger.ledger import entries
+from choiceledger.ledger.jobs.records import JobState
+from tests.deterministic import fixtures
+from tests.deterministic.network import NetworkConditions
+from tests.deterministic.test_scenarios import start_system
+
+SCORING_MS = 100
+SMALL_NODE_NAME, LARGE_NODE_NAME = "node-4", "node-0"
+TOLERANT_LIMITS = entries.OutageLimits(10, 5)
+
+
+class LoadedSystem:
+    """Residents revoke and read four times a second, at each operator in turn."""
+
+    def __init__(self, operator_count=3, keeps_jobs_running=False):
+        self.system = system = start_system(operator_count)
+        system.network.conditions = NetworkConditions(latency_ms=5)
+        self.scoring_times_ms = {}
+        self.default_ms = SCORING_MS
+        system.draw_scoring_time_ms = lambda node: self.scoring_times_ms.get(
+            node.name, self.default_ms
+        )
+        self.revocation_latencies_ms = []
+        self._operators = itertools.cycle(system.members)
+        self._send_requests()
+        for _ in range(2 * keeps_jobs_running):
+            self.submit_job(2000)
+
+    @property
+    def now_ms(self):
+        return self.system.scheduler.now_ms
+
+    def submit_job(self, step_count, limits=TOLERANT_LIMITS):
+        """Its last query waits for every node, for up to the default of 300 s."""
+        submission = replace(self.system.create_job(step_count, 300_000), outage_limits=limits)
+        self.system.commit_command(submission)
+        return self.system.get_job(submission.job_id)
+
+    def time_job(self, limits=TOLERANT_LIMITS):
+        start_ms, job = self.now_ms, self.submit_job(5, limits)
+        self.system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 400_000, 20)
+        return self.now_ms - start_ms, job
+
+    def time_next_step(self):
+        """Return the time until a query that opens from now on has its step."""
+        start_ms, index = self.now_ms, self.system.log.commit_index
+        jobs = self.system.promises.reference.jobs.active.values()
+        self.system.wait_until(
+            lambda: all(job.steps and job.steps[-1].opened_index > index for job in jobs), "steps"
+        )
+        return self.now_ms - start_ms
+
+    def run_with_few_steps(self, duration_ms):
+        """Steps take most of the simulation's CPU time."""
+        self.default_ms = 1000
+        self.system.run_for(duration_ms)
+        self.default_ms = SCORING_MS
+        self.time_next_step()
+
+    def get_status(self):
+        return self.system.wait_for_leader().core.get_status()
+
+    def _send_requests(self):
+        system, operator, start_ms = self.system, next(self._operators), self.now_ms
+        outcomes = system.submit_command(operator, system.create_revocation(fixtures.SIGNER_IDS[0]))
+        system.read_steps(operator)
+
+        def record_latency():
+            if not outcomes:
+                system.scheduler.schedule(20, record_latency)
+            elif not operator.write_ms:
+                self.revocation_latencies_ms.append(self.now_ms - start_ms)
+
+        record_latency()
+        system.scheduler.schedule(250, self._send_requests)
+
+
+def list_overdue_names(system):
+    return [
+        node.name for node in system.find_leader().core.list_node_presences() if node.is_overdue
+    ]
+
+
+@pytest.mark.parametrize("scoring_ms", [1e9, 150 * SCORING_MS], ids=["hung", "slow"])
+@pytest.mark.parametrize("keeps_jobs_running", [False, True])
+def test_overdue_node_costs_ten_seconds_once(scoring_ms, keeps_jobs_running):
+    loaded = LoadedSystem(keeps_jobs_running=keeps_jobs_running)
+    normal_ms, _ = loaded.time_job()
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = scoring_ms
+    assert loaded.time_job()[0] < normal_ms + 10_000
+    for _ in range(3):
+        duration_ms, job = loaded.time_job()
+        assert duration_ms < 1.5 * normal_ms
+        assert job.steps[-1].node_count == 5
+    assert list_overdue_names(loaded.system) == [SMALL_NODE_NAME]
+    loaded.system.run_for(500)
+    assert {each.core.get_status().overdue_node_count for each in loaded.system.members} == {1}
+
+
+def test_node_that_misses_every_deadline_a_little_becomes_overdue():
+    loaded = LoadedSystem()
+    normal_ms, _ = loaded.time_job()
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = 50 * SCORING_MS
+    assert loaded.time_job()[0] < normal_ms + 15_000
+    assert loaded.time_job()[0] < 2 * normal_ms
+
+
+@pytest.mark.parametrize("scoring_ms", [SCORING_MS, 10 * SCORING_MS])
+def test_recovered_node_returns_to_the_cohort(scoring_ms):
+    loaded = LoadedSystem()
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = 1e9
+    assert loaded.time_job()[1].steps[-1].node_count == 5
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = scoring_ms
+    if scoring_ms > SCORING_MS:
+        for relay in loaded.system.relays.values():
+            relay.core._clock.elapsed_ms += 600_000
+        loaded.system.run_for(5000)
+    assert loaded.time_job()[1].steps[-1].node_count == 6
+    assert not list_overdue_names(loaded.system)
+
+
+def test_job_waits_for_an_overdue_node_that_it_cannot_spare():
+    loaded = LoadedSystem()
+    loaded.scoring_times_ms[LARGE_NODE_NAME] = 12_000
+    job = loaded.submit_job(2, entries.OutageLimits())
+    loaded.system.wait_until(lambda: job.state is JobState.PAUSED, "pause")
+    assert job.reason.startswith("outage") and len(job.missing_nodes) == 1
+    assert list_overdue_names(loaded.system) == [LARGE_NODE_NAME]
+    loaded.system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 30_000)
+    assert [step.node_count for step in job.steps] == [6, 6]
+    assert not loaded.system.list_entries(entries.QueryAbandoned)
+
+
+def test_small_consortium_waits_two_minutes_for_a_hung_node_once():
+    loaded = LoadedSystem()
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = 1e9
+    assert 120_000 < loaded.time_job(entries.OutageLimits())[0] < 135_000
+    assert loaded.time_job(entries.OutageLimits())[0] < 2000
+
+
+def test_large_node_has_a_deadline_in_proportion_to_its_size():
+    loaded = LoadedSystem()
+    for node in loaded.system.nodes:
+        node.core.work_size = 1000
+    loaded.system.nodes[4].core.work_size = 100_000
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = 100 * SCORING_MS
+    loaded.system.run_for(1000)
+    assert {step.node_count for step in loaded.time_job()[1].steps} == {6}
+
+
+@pytest.mark.parametrize("operator_count", [3, 5])
+@pytest.mark.parametrize("is_deaf", [True, False], ids=["unheard_relays", "unheard_leader"])
+def test_leader_without_relays_hands_over_within_five_seconds(operator_count, is_deaf):
+    loaded = LoadedSystem(operator_count, keeps_jobs_running=True)
+    system, leader = loaded.system, loaded.system.wait_for_leader()
+    sides = list(system.relays), [leader.name]
+    system.network.block(*sides[:: 1 if is_deaf else -1])
+    assert loaded.time_next_step() < 5000
+    term = system.find_leader().replica.term
+    loaded.run_with_few_steps(35_000)
+    assert system.find_leader().replica.term == term
+    assert loaded.get_status().impairments == {leader.name: Impairment.MISSING_RELAYS}
+    assert max(loaded.revocation_latencies_ms) < 1000
+    system.network.heal()
+    system.run_for(2000)
+    assert not loaded.get_status().impairments
+
+
+@pytest.mark.parametrize("operator_count", [3, 5])
+def test_leader_with_slow_writes_hands_over_within_ten_seconds(operator_count):
+    loaded = LoadedSystem(operator_count, keeps_jobs_running=True)
+    system, leader = loaded.system, loaded.system.wait_for_leader()
+    leader.write_ms = 500
+    system.wait_until(lambda: system.find_leader() not in (None, leader), "handover", 10_000)
+    term = system.find_leader().replica.term
+    system.run_for(2000)
+    loaded.revocation_latencies_ms.clear()
+    loaded.run_with_few_steps(35_000)
+    assert system.find_leader().replica.term == term
+    assert max(loaded.revocation_latencies_ms) < 200
+    assert loaded.get_status().impairments == {leader.name: Impairment.SLOW_WRITES}
+
+
+@pytest.mark.parametrize("fault", ["slow_writes", "no_relays"])
+def test_fault_of_every_operator_causes_no_handover(fault):
+    system = start_system()
+    term = system.wait_for_leader().replica.term
+    if fault == "no_relays":
+        system.crash(system.relays.values())
+    for operator in system.members:
+        operator.write_ms = 200 * (fault == "slow_writes")
+    for _ in range(20):
+        system.commit_command(system.create_revocation(fixtures.SIGNER_IDS[0]))
+        system.run_for(300)
+    assert system.wait_for_leader().replica.term == term
+
+
+def test_frozen_relay_delays_loaded_jobs_by_two_seconds():
+    loaded = LoadedSystem(keeps_jobs_running=True)
+    loaded.run_with_few_steps(40_000)
+    normal_ms = loaded.time_next_step()
+    loaded.system.nodes[0].relay.pause()
+    assert loaded.time_next_step() < normal_ms + 2000
+    assert loaded.get_status().relay_count == 1
+    assert max(loaded.revocation_latencies_ms) < 200
+    assert loaded.get_status().ready_node_count == 6
