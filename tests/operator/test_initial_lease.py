@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import json
+import shutil
 import subprocess
 import time
 
@@ -49,7 +50,7 @@ def test_lease_starts_at_the_last_time_in_the_log(tmp_path, job_age_days):
     assert state.epoch_times_ms is None
 
 
-def test_old_disk_from_before_the_first_start_needs_a_vouch(tmp_path):
+def test_old_disk_from_before_the_first_start_is_founded_only_once(tmp_path):
     consortium = create_old_consortium(tmp_path, Member("north", *reserve_addresses(2)))
     consortium.issue_credentials(Role.ADMINISTRATOR, "admin", tmp_path / "admin")
     options = "--config", tmp_path / "admin" / "client.toml", "--json"
@@ -59,12 +60,24 @@ def test_old_disk_from_before_the_first_start_needs_a_vouch(tmp_path):
         report = output and json.loads(output)["operators"][0]["report"]
         return report and report["recovery_detail"] != "starting" and report
 
-    command = "choiceledger", "operator", "run", consortium.get_operator_directory("north")
-    with subprocess.Popen(format_command(*command)) as process:
-        try:
-            detail = wait_until(read_settled_report)["recovery_detail"]
-            assert "no leader for over 24 h" in detail and "operator vouch north`" in detail
-            assert run_command("operator", "vouch", "north", "--yes", *options).returncode == 0
-            assert run_command("status", "--wait", "--timeout", 120, *options).returncode == 0
-        finally:
-            process.terminate()
+    @contextlib.contextmanager
+    def run_waiting_operator(directory):
+        command = format_command("choiceledger", "operator", "run", directory)
+        with subprocess.Popen(command) as process:
+            try:
+                detail = wait_until(read_settled_report)["recovery_detail"]
+                assert "no leader for over 24 h" in detail and "operator found`" in detail
+                yield
+            finally:
+                process.terminate()
+
+    image = shutil.copytree(consortium.get_operator_directory("north"), tmp_path / "image")
+    with run_waiting_operator(consortium.get_operator_directory("north")):
+        for _ in range(2):
+            assert json.loads(run_command("operator", "found", *options).stdout)["vouch_count"] == 0
+        assert run_command("status", "--wait", "--timeout", 120, *options).returncode == 0
+    with run_waiting_operator(image):
+        result = run_command("operator", "found", *options)
+        assert result.returncode == 1 and "founded before" in result.stderr
+        assert run_command("operator", "vouch", "north", "--yes", *options).returncode == 0
+        assert run_command("status", "--wait", "--timeout", 120, *options).returncode == 0

@@ -14,6 +14,7 @@ LIMITS_PATH = "/v1/admin/limits"
 CANCELLATIONS_PATH = "/v1/admin/cancellations"
 HISTORIES_PATH = "/v1/admin/histories"
 REINSTATEMENTS_PATH = "/v1/admin/reinstatements"
+FOUNDING_PATH = "/v1/admin/founding"
 VOUCH_PATH = "/v1/admin/vouch"
 
 

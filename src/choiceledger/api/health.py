@@ -197,8 +197,9 @@ def _find_outage(observation: Observation) -> Problem | None:
         return Problem(
             "recovering",
             f"Recovery is in progress on {recovering}.",
-            "Read their details in `choiceledger status`. If those ask for a vouch, as at a first "
-            "start over a day after `consortium create`, run `choiceledger operator vouch "
+            "Read their details in `choiceledger status`. At a first start, run "
+            "`choiceledger operator found`. If they ask for a vouch, run "
+            "`choiceledger operator vouch "
             f"{' '.join(running_names)}` as the administrator. If they say that a majority of "
             "disks is lost, restore backups. Otherwise wait.",
         )

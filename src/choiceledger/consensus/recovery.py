@@ -138,6 +138,27 @@ class Recovery:
         self._vouched_names, self._vouch_number = frozenset(names), minimum_number
         self._vouch_deadline_ms = self._state.clock.elapsed_ms + VOUCH_TIMEOUT_MS
 
+    def found_ledger(self, known_index: int) -> bool:
+        """Renew the lease of a log that holds only the genesis, as every member's must.
+
+        known_index is the highest that the administrator has seen. Return False while a report is
+        missing, or while the others have started and this replica has yet to follow.
+        """
+        membership, reports = self._get_newest_membership(), self._get_all_reports()
+        if self._fetch or any(name not in reports for name in membership.names):
+            return False
+        if any(report.is_recovered for report in self._reports.values()):
+            return False
+        last_index = max(known_index, *(report.position.last_index for report in reports.values()))
+        if last_index > GENESIS_INDEX or any(report.is_stale for report in reports.values()):
+            raise MembershipError(
+                f"the consortium was founded before, and has had {last_index} entries; start the "
+                "operators on their latest directories or backups, and vouch for those if they wait"
+            )
+        if self._state.log.last_index:
+            self._state.renew_lease()
+        return True
+
     def handle_report(self, sender_name: str, report: RecoveryReport) -> None:
         if self._fetch is None and report.survey_round == self._survey_round:
             self._reports[sender_name] = report
@@ -193,8 +214,8 @@ class Recovery:
             if all(report.position.last_index <= GENESIS_INDEX for report in reports.values()):
                 return expired_names, (
                     f"no leader for over {LEASE_DURATION_HOURS} h since `consortium create`, so "
-                    "these directories may be old copies: if the consortium has never run, a vouch "
-                    f"loses nothing; run `choiceledger operator vouch {' '.join(membership.names)}`"
+                    "these directories may be old copies: if the consortium has never run, an "
+                    "administrator starts it with `choiceledger operator found`"
                 )
             return expired_names, (
                 f"{', '.join(expired_names)} had no leader for over {LEASE_DURATION_HOURS} h by "

@@ -194,6 +194,13 @@ class Replica:
         if self._recovery:
             self._recovery.vouch(names, minimum_number)
 
+    def found_ledger(self, known_index: int) -> bool:
+        """Let a first start proceed after its lease, or raise MembershipError if it is none.
+
+        Each operator needs its own call. Repeat it after False. A recovered one has nothing to do.
+        """
+        return self._recovery is None or self._recovery.found_ledger(known_index)
+
     def mark_stale(self) -> None:
         """Record that the ledger has continued without this operator, until it follows again."""
         self._state.is_stale = True

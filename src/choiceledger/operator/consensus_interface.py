@@ -86,6 +86,13 @@ class ConsensusInterface:
         else:
             reply("")
 
+    def found_ledger(self, reply: _Reply, known_index: int) -> None:
+        """The result is that of `Replica.found_ledger`, or its error."""
+        try:
+            reply(self._core.replica.found_ledger(known_index))
+        except MembershipError as error:
+            reply(error)
+
     def get_view(self, reply: _Reply) -> None:
         core, heartbeat = self._core, self._core.get_leader_heartbeat()
         ready_nodes = heartbeat.ready_nodes if heartbeat else None

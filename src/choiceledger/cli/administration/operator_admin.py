@@ -98,6 +98,17 @@ def replace_command(
     _print_membership(membership, as_json)
 
 
+@click.command("found")
+@config_option
+@json_option
+def found_command(config_path: Path | None, as_json: bool) -> None:
+    """Start a new consortium's ledger, once all its operators run for the first time."""
+    from choiceledger.client.config import load_config
+    from choiceledger.client.founding import found_consortium
+
+    _print_membership(found_consortium(load_config(config_path)), as_json)
+
+
 @click.command("vouch")
 @click.argument("names", nargs=-1, required=True)
 @config_option
@@ -141,6 +152,7 @@ def merge_command(
 
 
 ADMINISTRATION_COMMANDS = (
+    found_command,
     add_command,
     remove_command,
     replace_command,

@@ -118,6 +118,15 @@ class HttpService:
             if message := await self._call("vouch", names, minimum_number):
                 raise MembershipError(message)
 
+    async def found_ledger(self, known_index: int) -> None:
+        async with self._limit_time():
+            result = await self._call("found_ledger", known_index)
+        if isinstance(result, MembershipError):
+            raise result
+        if not result:
+            message = f"founding needs every operator, and {self.name} does not hear them all"
+            raise RejectedError(ErrorCode.REFUSED, message)
+
     async def refresh_view(self) -> None:
         """Update view. state follows as far as it can within a short time."""
         async with self._limit_time():

@@ -5,7 +5,7 @@ import logging
 import re
 
 from choiceledger.api import administration as api
-from choiceledger.api.protocol import ReadPosition
+from choiceledger.api.protocol import CHECKPOINT_HEADER, ReadPosition, parse_checkpoint
 from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import validate_added_operators
@@ -116,6 +116,13 @@ async def vouch_for_disks(call: Call) -> api.Vouch:
     return vouch
 
 
+async def found_ledger(call: Call) -> dict[str, str]:
+    text = call.request.headers.get(CHECKPOINT_HEADER)
+    await call.service.found_ledger(parse_checkpoint(text).index if text else 0)
+    _logger.info("%s asked to found the consortium", call.caller)
+    return {}
+
+
 async def merge_histories(call: Call) -> api.MergeResult:
     state, histories = call.service.state, call.decode_body(api.HistoryBatch).histories
     require(
@@ -183,6 +190,7 @@ ROUTES = (
         _CLASS,
         max_body_bytes=_MAX_HISTORY_BATCH_BYTES,
     ),
-    # Vouching is needed exactly when no majority can confirm a read.
+    # These are needed exactly when no majority can confirm a read.
+    Route("POST", api.FOUNDING_PATH, found_ledger, _ADMINISTRATORS, _CLASS, has_read_barrier=False),
     Route("POST", api.VOUCH_PATH, vouch_for_disks, _ADMINISTRATORS, _CLASS, has_read_barrier=False),
 )
