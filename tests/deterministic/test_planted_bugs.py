@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from tests.deterministic import planted_bugs as bugs
@@ -53,9 +55,15 @@ def run_seed_unless_plan_is_refused(operator_count, seed):
 )
 def test_planted_bug_is_caught(monkeypatch, plant_bug, run_seed, expected_message):
     plant_bug(monkeypatch)
-    with pytest.raises(InvariantError, match=expected_message):
-        for seed in range(MAX_SEED_COUNT):
+    other_messages = []
+    for seed in range(MAX_SEED_COUNT):
+        try:
             run_seed(3, seed)
+        except InvariantError as error:
+            if re.search(expected_message, str(error)):
+                return
+            other_messages.append(str(error))  # Which invariant fails first depends on the seed.
+    pytest.fail(f"no seed failed with {expected_message=}; {other_messages=}")
 
 
 @pytest.mark.parametrize(
