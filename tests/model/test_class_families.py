@@ -92,6 +92,20 @@ def test_private_fit_recovers_the_generating_values_and_shares(name):
         assert abs(row.value - share) < 4 * row.standard_error < 0.08
 
 
+def test_class_that_the_diaries_lack_leaves_no_interval_for_a_share():
+    family = CLASS_FAMILIES["three_classes"]
+    diaries = CLASS_FAMILIES["two_classes"].generate_diaries([8] * 8000)
+    estimate = run_job(FitTask(family.model_text), diaries, 4.0, 0).estimate
+    assert (estimate.converged, estimate.standard_errors[-2:], estimate.tables) == (
+        False,
+        (None,) * 2,
+        (),
+    )
+    result = fit_pooled(family.model, diaries.select_residents(np.arange(400)), thread_count=2)
+    assert not result.converged
+    assert np.isnan([error for _, error in result.class_shares.values()]).all()
+
+
 def test_relabeled_classes_have_equal_likelihoods_and_one_order():
     family = CLASS_FAMILIES["three_classes"]
     mixture, diaries = find_mixture(family.model), family.generate_diaries([6] * 5)

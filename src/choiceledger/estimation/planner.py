@@ -30,8 +30,8 @@ from choiceledger.estimation.nonlinear.linear_search import (
 )
 from choiceledger.estimation.nonlinear.near_rivals import reject_near_rivals
 from choiceledger.estimation.search.classes import (
-    add_class_table,
     measure_model_scales,
+    report_classes,
     search_classes,
 )
 from choiceledger.estimation.search.given_starts import check_given_start
@@ -120,7 +120,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         statistics["log_likelihood_shortfall"] = inference.optimality_gap
     estimand = describe_estimand(capped_count)
     estimate = msgspec.structs.replace(estimate, statistics=statistics, estimand=estimand)
-    estimate = add_class_table(session, class_shares, estimate)
+    estimate = report_classes(session, class_shares, estimate)
     return diagnostics.report_unusable_trips(estimate, releases["unusable"])
 
 

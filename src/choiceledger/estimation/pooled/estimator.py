@@ -25,7 +25,7 @@ from choiceledger.estimation.pooled.profiles import compute_error_factors
 from choiceledger.estimation.pooled.standard import formulate_standard_model
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.model.families.latent_class import find_mixture
+from choiceledger.model.families.latent_class import INDISTINCT_WARNING, find_mixture
 from choiceledger.model.formulas import Array
 from choiceledger.model.structure import Model
 
@@ -170,6 +170,10 @@ def fit_pooled(
         warnings += (_WIDENED.format(", ".join(widened_names)),)
     class_shares = {}
     if mixture:
+        flags = mixture.find_indistinct_parameters(inference.estimates, inference.covariance)
+        inference = widen_errors(inference, np.where(flags, np.inf, 1))
+        if names := list(compress(model.parameter_names, flags)):
+            warnings += (INDISTINCT_WARNING.format(", ".join(names)),)
         means = compute_mean_shares(mixture, objective, inference.estimates)
         for name, (share, *gradient) in zip(mixture.classes.class_names, means, strict=True):
             row = np.array(gradient)[is_used := np.not_equal(gradient, 0)]

@@ -6,13 +6,14 @@ that estimate. The rest of the fit treats the model like any other. See journal/
 
 import math
 from dataclasses import dataclass, fields, replace
+from itertools import compress
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
-from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.measurement.matrices import pack_triangle, unpack_triangle
 from choiceledger.estimation.measurement.resident_statistics import ResidentStatistics
 from choiceledger.estimation.measurement.statistics import FitStatistic
 from choiceledger.estimation.measurement.stencils import Indices
@@ -25,7 +26,7 @@ from choiceledger.estimation.search.scaling import Scales, measure_scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood.mixture import MixtureLikelihood
-from choiceledger.model.families.latent_class import ClassMixture, find_mixture
+from choiceledger.model.families.latent_class import INDISTINCT_WARNING, ClassMixture, find_mixture
 from choiceledger.model.formulas import compute_softmax
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
@@ -165,16 +166,29 @@ def search_classes(
     return replace(scales, start=point, default_start=point, basis=axes), shares
 
 
-def add_class_table(
-    session: FitSession, shares: ClassShares | None, estimate: Estimate
-) -> Estimate:
+def report_classes(session: FitSession, shares: ClassShares | None, estimate: Estimate) -> Estimate:
+    """Add the classes' shares, or withhold the errors of classes that may be equal."""
     mixture, values = find_mixture(session.model), session.incumbent
-    if not (mixture and shares and estimate.converged):
+    if not (mixture and shares and estimate.covariance):
+        return estimate
+    covariance = unpack_triangle(np.frombuffer(estimate.covariance, "<f8"))
+    if (flags := mixture.find_indistinct_parameters(values, covariance)).any():
+        names = ", ".join(compress(session.model.parameter_names, flags))
+        covariance[flags] = covariance[:, flags] = np.nan
+        errors = (None if y else x for x, y in zip(estimate.standard_errors, flags, strict=True))
+        return msgspec.structs.replace(
+            estimate,
+            converged=False,
+            standard_errors=tuple(errors),
+            covariance=pack_triangle(covariance),
+            warnings=(*estimate.warnings, INDISTINCT_WARNING.format(names)),
+        )
+    if not estimate.converged:
         return estimate
     if not shares.noise:
         shares = _compute_constant_shares(mixture, values)
     is_used = shares.jacobian.any(axis=0)
-    covariance = unpack_triangle(np.frombuffer(estimate.covariance, "<f8"))[is_used][:, is_used]
+    covariance = covariance[is_used][:, is_used]
     means, rows = shares.values + shares.jacobian @ (values - shares.point), []
     for name, mean, row in zip(mixture.classes.class_names, means, shares.jacobian, strict=True):
         error = math.sqrt(abs(row[is_used] @ covariance @ row[is_used]) + shares.noise**2)

@@ -12,6 +12,7 @@ from functools import cached_property, lru_cache
 
 import msgspec
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
@@ -29,6 +30,10 @@ MAX_MEMBERSHIP_COEFFICIENT_COUNT = 31
 # A start's classes differ from the common estimate by about this fraction of it, or of its unit.
 _RELATIVE_DEVIATION, _MIN_DEVIATION = 0.6, 0.3
 _RELATIVE_ROUNDING = 1e-9
+_DISTINCTION_LEVEL = 0.001
+INDISTINCT_WARNING = (
+    "not identified by these data: {} (two classes cannot be told apart; fit fewer classes)"
+)
 
 
 class ClassTable(msgspec.Struct):
@@ -224,6 +229,29 @@ class ClassMixture:
             keys = self.split_candidates(results)[..., self._is_discrete].transpose(2, 0, 1)
         index = np.lexsort(keys.reshape(-1, len(results))[::-1])[0]
         return results[index], inverse @ tables[is_exact][index, :, :-1]
+
+    def find_indistinct_parameters(self, values: Array, covariance: Array) -> NDArray[np.bool]:
+        """Flag the memberships, and the coefficients of both classes, if two classes may be equal.
+
+        Their shares then lie on a ridge that no Hessian shows. The likelihood follows the square of
+        their difference, so Wald's test is of that square, which quarters its statistic.
+        """
+        flags, tables = np.zeros(len(values), np.bool), self._table[:, : self._split]
+        for first, second in itertools.combinations(tables, 2):
+            rows = (first - second)[(first != second).any(axis=1)]
+            is_used = rows[:, :-1].any(axis=0)
+            if not np.isfinite(block := covariance[is_used][:, is_used]).all() or not is_used.any():
+                continue  # A parameter is at a bound, or is already reported as unidentified.
+            differences, jacobian = rows @ np.append(values, 1), rows[:, :-1][:, is_used]
+            variances = jacobian @ block @ jacobian.T
+            if (is_known := np.diag(variances) == 0).any() and differences[is_known].any():
+                continue
+            differences = differences[~is_known]
+            variances = variances[~is_known][:, ~is_known]
+            statistic = differences @ np.linalg.solve(variances, differences) / 4
+            if scipy.special.chdtrc(len(differences), statistic) > _DISTINCTION_LEVEL:
+                flags |= is_used | (self.owners < 0)
+        return flags
 
     def has_different_classes(self, values: Array) -> bool:
         """Return whether two free parameters of one coefficient have different values."""
