@@ -87,6 +87,7 @@ class Job:
 
     eligible_rho_units is the cost of the steps for which the resident was eligible. is_member
     flags those who consented at the latest reservation. Nobody joins them after the first charge.
+    budget is the job's cap as lowered, and instalments what it has reserved of that so far.
     """
 
     entry: Entry
@@ -104,6 +105,9 @@ class Job:
     has_started: bool = False
     reason: str = ""
     spent: int = 0
+    budget: int = 0
+    instalments: int = 0
+    suspended_nodes: frozenset[int] = frozenset()
     void_count: int = 0
     outage_start_ms: int | None = None
     is_last_query_sealed: bool = False
@@ -114,6 +118,10 @@ class Job:
     versions: list[JobVersion] = field(default_factory=list)
     # By node name, the earlier store that the job reads.
     import_counters: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def held(self) -> int:
+        return min(self.budget, self.instalments) - self.spent
 
 
 class Replay:
@@ -146,6 +154,8 @@ class Replay:
         self._revoked_names: set[str] = set()
         self._refill_times_ms: dict[str, int] = {}
         self._rate_limited_indices: set[int] = set()
+        self._quotas: dict[str, int | None] = {}
+        self._suspended_nodes: frozenset[int] = frozenset()
         self._index = 0
 
     def apply_entry(self, entry: Entry) -> None:
@@ -177,8 +187,14 @@ class Replay:
         match payload.kind:
             case "Genesis":
                 self.delta, self._nonce = payload.delta, payload.nonce
-            case "Empty" | "OperatorKeyPublished" | "ConsentFormPublished":
+            case "Empty" | "OperatorKeyPublished" | "ConsentFormPublished" | "JobShared":
                 pass
+            case "QuotaSet":
+                self._quotas[payload.institution.casefold()] = payload.rho_units
+            case "NodeSuspensionSet":
+                nodes = {self._node_indices[payload.node_name]}
+                self._suspended_nodes -= nodes
+                self._suspended_nodes |= nodes if payload.is_suspended else set()
             case "DictionaryPublished" if payload.replaces_version == len(self.dictionaries) - 1:
                 if payload.dictionary != self.dictionaries[-1][1]:
                     self.dictionaries.append((entry.index, payload.dictionary))
@@ -206,7 +222,9 @@ class Replay:
             case "ResidentSigned":
                 self._apply_resident_request(payload)
             case "JobSubmitted" if payload.job_id not in self.jobs:
-                jobs += self._submit_job(entry)
+                if not (submitted := self._submit_job(entry)):
+                    return
+                jobs += submitted
             case "JobCancelled" if job:
                 self._end_job(job, "cancelled")
             case "JobFailed" if job:
@@ -231,7 +249,9 @@ class Replay:
                 self.counts[f"ignored {payload.kind}"] += 1
                 return
         self.counts[payload.kind] += 1
-        if payload.kind in ("JobSubmitted", "JobPaused") or len(self._active) < len(jobs):
+        if payload.kind in ("JobSubmitted", "JobPaused", "QuotaSet") or len(self._active) < len(
+            jobs
+        ):
             self._start_queued_jobs(getattr(payload, "time_ms", 0))
         if payload.kind not in ("ResidentSigned", "NodeSigned", "NodeRegistered"):
             for job in jobs:
@@ -379,7 +399,11 @@ class Replay:
 
     # Jobs
 
-    def _compute_consent(self, submission: SimpleNamespace, time_ms: int) -> np.ndarray:
+    def _compute_consent(self, job: Job, time_ms: int) -> np.ndarray:
+        submission, is_in_base = job.entry.payload, True
+        if base := self.jobs.get(submission.base_job_id):
+            is_in_base = (base.is_member != 0) & (base.refused_at == 0)
+        suspended_nodes = job.suspended_nodes if job.has_started else self._suspended_nodes
         column_names = _fold_names(submission.column_names)
         use = (
             _fold_names([submission.purpose]),
@@ -399,7 +423,41 @@ class Replay:
             & ~np.isin(np.arange(len(self.rows)), [*self._erased_rows, *self._retired_rows])
             & {"all": True, "estimation": ~is_held_out, "holdout": is_held_out}[submission.sample]
             & (time_ms < self.columns["expiry_ms"])
+            & ~np.isin(self.columns["node"], list(suspended_nodes))
+            & is_in_base
         )
+
+    def _compute_quota_left(self, job: Job, reserving_jobs: list[Job]) -> float:
+        """Return what the institution's other jobs leave for all of job."""
+        name = job.entry.payload.institution.casefold()
+        left = np.inf if self._quotas.get(name) is None else self._quotas[name]
+        for other in self.jobs.values():
+            if other is not job and other.entry.payload.institution.casefold() == name:
+                cost = other.spent + other.held * (other in reserving_jobs)
+                left -= cost and max(cost, _MINIMUM_CHARGE)
+        return left
+
+    def _compute_affordable(self, job: Job) -> int:
+        """Return what the quota and 99% of the job's members can still pay for it."""
+        others = self._list_started_jobs(job)
+        is_funded = (job.is_member != 0) & (job.refused_at == 0) & (job.reserved + job.charged > 0)
+        amounts = np.sort(self._compute_available(others)[is_funded])
+        return min(amounts[len(amounts) // 100], self._compute_quota_left(job, others) - job.spent)
+
+    def _reserve_instalment(self, job: Job, cost: int) -> bool:
+        """Return whether the budget still covers a query of cost."""
+        total = (
+            job.spent + cost + sum(q.opened.plan["rho_units"] for q in _list_unsealed_queries(job))
+        )
+        needed = total + total // 16 + 1
+        if job.instalments < min(needed, job.budget):
+            limit = job.spent + self._compute_affordable(job)
+            job.instalments = max(job.instalments, min(max(2 * job.instalments, needed), limit))
+            self.counts["instalments"] += 1
+            if job.instalments < min(needed, job.budget):
+                job.budget = job.instalments
+                self.counts["lowered budgets"] += 1
+        return total <= job.budget
 
     def _compute_available(self, other_jobs: list[Job]) -> np.ndarray:
         reserved = sum(other.reserved for other in other_jobs)
@@ -409,15 +467,16 @@ class Replay:
         return [j for j in self._active.values() if j is not excluded_job and not j.is_queued]
 
     def _count_funded(self, job: Job, other_jobs: list[Job], time_ms: int) -> int:
-        is_funded = self._compute_available(other_jobs) >= job.entry.payload.rho_units
-        return np.count_nonzero(self._compute_consent(job.entry.payload, time_ms) & is_funded)
+        is_funded = self._compute_available(other_jobs) >= job.held
+        return np.count_nonzero(self._compute_consent(job, time_ms) & is_funded)
 
     def _reserve_budget(self, job: Job, cost: int, time_ms: int) -> tuple[np.ndarray, np.ndarray]:
         """Reserve what other jobs have not. Return who consents, and who can pay cost."""
-        consents = self._compute_consent(job.entry.payload, time_ms)
-        job.is_member = consents = consents & job.is_member if job.spent else consents
+        consents = self._compute_consent(job, time_ms)
+        is_closed = job.spent or job.entry.payload.base_job_id
+        job.is_member = consents = consents & (job.is_member != 0) if is_closed else consents
         available = self._compute_available(self._list_started_jobs(job))
-        remaining = _compute_charge(job, job.entry.payload.rho_units - job.spent)
+        remaining = _compute_charge(job, job.held)
         unsealed = _list_unsealed_queries(job)
         unsealed_cost = sum(query.opened.plan["rho_units"] for query in unsealed)
         needed = np.where(job.charged > 0, _compute_charge(job, unsealed_cost + cost), remaining)
@@ -439,7 +498,18 @@ class Replay:
             f"rho_units={submission.rho_units} exceeds epsilon {submission.epsilon}",
         )
         job = Job(entry, *np.zeros((9, len(self.rows)), np.int64))
-        consents = self._compute_consent(submission, submission.time_ms)
+        job.budget = submission.rho_units
+        job.instalments = max(submission.instalment_rho_units or job.budget, _MINIMUM_CHARGE)
+        if base := self.jobs.get(submission.base_job_id):
+            uses = {
+                (each.purpose.casefold(), each.institution.casefold(), each.sample)
+                for each in (submission, base.entry.payload)
+            }
+            if len(uses) > 1 or not base.steps or submission.base_job_id in self._active:
+                return []
+        if job.held > self._compute_quota_left(job, []):
+            return []
+        consents = self._compute_consent(job, submission.time_ms)
         if _has_too_few_residents(job, self._count_funded(job, [], submission.time_ms), consents):
             return []
         self.jobs[submission.job_id] = self._active[submission.job_id] = job
@@ -452,12 +522,17 @@ class Replay:
             researchers.count(job.entry.payload.researcher) >= _STARTED_JOBS_PER_RESEARCHER
             or 100 * shared_count < 99 * alone_count
             or shared_count < MINIMUM_COHORT_SIZE <= alone_count
+            or job.held > self._compute_quota_left(job, other_jobs)
         )
 
     def _start_queued_jobs(self, time_ms: int) -> None:
         queue = [job for job in self._active.values() if job.is_queued]
         for job in queue:
             others, displaced = self._list_started_jobs(job), []
+            is_over_quota = job.held > self._compute_quota_left(job, [])
+            if is_over_quota and len(others) < _STARTED_JOBS_PER_RESEARCHER:
+                self._end_job(job, "failed", "quota")
+                continue
             if self._must_wait(job, others, time_ms) and not job.has_started:
                 displaced = [j for j in others if j.state == "paused" and not j.spent]
                 others = [j for j in others if j.state != "paused" or j.spent]
@@ -471,8 +546,12 @@ class Replay:
                 other.is_queued = True
             queue += displaced
             job.state = job.state if job.has_started else "running"
-            job.is_queued, job.has_started = False, True
-            self._reserve_budget(job, job.entry.payload.rho_units, time_ms)
+            is_first_start, job.is_queued, job.has_started = not job.has_started, False, True
+            if is_first_start:
+                job.suspended_nodes, job.is_member = self._suspended_nodes, job.is_member | True
+            self._reserve_budget(job, job.held, time_ms)
+            if is_first_start:
+                job.budget = min(job.budget, max(job.held, self._compute_affordable(job)))
 
     def _end_job(self, job: Job, state: str, reason: str = "") -> None:
         self._end_queries(job)
@@ -526,6 +605,9 @@ class Replay:
             "P2.candidates",
             f"step {opened.step} of a fit has {candidate_count=}",
         )
+        if not self._reserve_instalment(job, plan["rho_units"]):
+            self._reserve_budget(job, 0, opened.time_ms)
+            return
         consents, is_eligible = self._reserve_budget(job, opened.plan["rho_units"], opened.time_ms)
         job.refused_at[consents & ~is_eligible & (job.refused_at == 0)] = self._index
         if _has_too_few_residents(job, np.count_nonzero(is_eligible), consents):
@@ -558,7 +640,7 @@ class Replay:
         job.is_last_query_sealed = True
         job.spent += charge
         job.sealed_word_counts.append(query.opened.plan["word_count"])
-        remaining = _compute_charge(job, job.entry.payload.rho_units - job.spent)
+        remaining = _compute_charge(job, job.held)
         job.reserved = np.minimum(job.reserved, remaining)
         node_indices = list(BitMap.deserialize(seal.node_indices))
         late_indices = BitMap.deserialize(seal.late_node_indices) if seal.late_node_indices else ()
@@ -657,7 +739,7 @@ class Replay:
             f"the noise of {len(node_indices)} nodes is below {query.opened.minimum_node_count}",
         )
         self._require(
-            charge > 0 and query.job.spent <= submission.rho_units,
+            charge > 0 and query.job.spent <= query.job.budget,
             "P4.budget",
             f"after {charge=} the job has spent {query.job.spent} of {submission.rho_units}",
         )

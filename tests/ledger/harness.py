@@ -44,7 +44,14 @@ class Ledger:
     The amounts are far below the real minimum charge, which minimum_charge replaces.
     """
 
-    def __init__(self, node_count=2, format_version=entries.FORMAT_VERSION, minimum_charge=0):
+    def __init__(
+        self,
+        node_count=2,
+        format_version=entries.FORMAT_VERSION,
+        minimum_charge=0,
+        allowance=ALLOWANCE,
+    ):
+        self._allowance = allowance
         self.state = LedgerState()
         self.state.jobs.limits = entries.JobLimits(minimum_charge_rho_units=minimum_charge)
         self._request_ids = map(str, itertools.count())
@@ -106,7 +113,7 @@ class Ledger:
             tuple(get_key(index + key_offset) for index in residents),
             (0,) * len(residents),
             (RULE,),
-            (ALLOWANCE,),
+            (self._allowance,),
         )
         return self.apply_statement(node_index, batch)
 

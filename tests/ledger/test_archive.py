@@ -122,6 +122,7 @@ def test_every_public_attribute_of_the_state_is_stored_or_derived(ledger):
             "nodes_by_name",
             "archive",
             "funding",
+            "budgets",
             "diary_versions",
         }
 

@@ -185,7 +185,10 @@ class JobSummary(msgspec.Struct, frozen=True):
 
 
 class ListedJob(JobSummary, frozen=True):
+    """shared_by is the researcher of a job that is shared with the caller's institution."""
+
     partly_converged: bool = False
+    shared_by: str = ""
 
 
 class JobList(msgspec.Struct, frozen=True):

@@ -22,7 +22,8 @@ REQUEST_ID_PATTERN = r"\A[A-Za-z0-9_-]{16,64}\Z"
 WITHDRAWALS_PATH = "/v1/withdrawals"
 # The POST routes that read REQUEST_HEADER, and those that change nothing.
 WITHDRAWABLE_PATHS = re.compile(
-    r"/v1/jobs(/.*/outage)?|/v1/admin/(dictionary|consent-form|limits|moves|retirements)"
+    r"/v1/jobs(/.*/outage)?"
+    r"|/v1/admin/(dictionary|consent-form|limits|moves|retirements|quotas|suspensions)"
 )
 READ_ONLY_PATHS = re.compile(r"/v1/plan(/tabulation)?|/v1/resident/(record|choices|receipt).*")
 

@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from choiceledger.api import administration as api
-from choiceledger.api import moves
+from choiceledger.api import governance, moves
 from choiceledger.api.status import OperatorReport
 from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.client.config import ClientConfig
@@ -92,6 +92,19 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
             retry_seconds=_RETRY_SECONDS,
         )
 
+    def set_quota(self, institution: str, epsilon: float | None) -> governance.QuotaResult:
+        """Limit what the institution's jobs spend in all, earlier ones included. None lifts it."""
+        change = governance.QuotaChange(institution, epsilon)
+        return self._request("POST", governance.QUOTAS_PATH, governance.QuotaResult, change)
+
+    def suspend_node(self, name: str) -> list[governance.SuspendedNode]:
+        """Leave the node out of the jobs that start from now on. Return all suspended nodes."""
+        return self._set_suspension(governance.SuspensionChange(name, True))
+
+    def restore_node(self, name: str) -> list[governance.SuspendedNode]:
+        """End the node's suspension, and return the nodes that are still suspended."""
+        return self._set_suspension(governance.SuspensionChange(name, False))
+
     def cancel_job(self, job_id: str, reason: str = "") -> api.CancellationResult:
         """Cancel any researcher's job. What it has charged stays charged."""
         cancellation = api.JobCancellation(job_id, reason)
@@ -174,6 +187,12 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         return api.MergeResult(
             sum(each.resident_count for each in results), sum(each.merged_count for each in results)
         )
+
+    def _set_suspension(
+        self, change: governance.SuspensionChange
+    ) -> list[governance.SuspendedNode]:
+        document_type = list[governance.SuspendedNode]
+        return self._request("POST", governance.SUSPENSIONS_PATH, document_type, change)
 
     def _validate_addition(
         self, membership: api.MembershipDocument, operators: Sequence[Member], member: Member

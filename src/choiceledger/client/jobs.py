@@ -9,6 +9,7 @@ from typing import Required, Self, TypedDict, TypeVar, Unpack
 
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
+from choiceledger.api.governance import ShareRequest, ShareResult
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.errors import ApiError, JobEndedError, UnavailableError
@@ -106,7 +107,7 @@ class JobClient:
         return self._read_job_document(job_id, "", api.JobStatus)
 
     def list_jobs(self) -> list[api.ListedJob]:
-        """Return this researcher's jobs, oldest first."""
+        """Return this researcher's jobs and those shared with the institution, oldest first."""
         return self._connection.request_document("GET", "/v1/jobs", api.JobList).jobs
 
     def cancel(self, job_id: str) -> api.JobStatus:
@@ -114,6 +115,16 @@ class JobClient:
         path = f"{_get_job_path(job_id)}/cancel"
         return self._connection.request_document(
             "POST", path, api.JobStatus, retry_seconds=_RETRY_SECONDS
+        )
+
+    def share_job(self, job_id: str, institution: str) -> ShareResult:
+        """Let the institution's researchers read a finished job, and apply it in their own jobs."""
+        return self._connection.request_document(
+            "POST",
+            f"{_get_job_path(job_id)}/share",
+            ShareResult,
+            ShareRequest(institution),
+            retry_seconds=_RETRY_SECONDS,
         )
 
     def continue_job(self, job_id: str) -> api.JobStatus:

@@ -9,7 +9,7 @@ from typing import TypeVar
 import httpx
 import msgspec
 
-from choiceledger.api import protocol
+from choiceledger.api import governance, protocol
 from choiceledger.api.health import Health, OperatorState, assess_health
 from choiceledger.api.status import JobReport, NodeReport, OperatorReport
 from choiceledger.api.times import read_wall_clock_ms
@@ -39,6 +39,7 @@ class ConsortiumStatus(msgspec.Struct, frozen=True):
     """ready_node_count, relay_count and nodes are None without a leader.
 
     jobs, faults and nodes, the ones that need attention, are None if the caller may not list them.
+    So are suspended_nodes and institutions, of which a researcher sees only the own.
     """
 
     health: Health
@@ -52,6 +53,8 @@ class ConsortiumStatus(msgspec.Struct, frozen=True):
     nodes: list[NodeReport] | None
     operators: list[OperatorProbe]
     faults: list[FaultSummary] | None = None
+    institutions: list[governance.InstitutionUsage] | None = None
+    suspended_nodes: list[governance.SuspendedNode] | None = None
 
 
 def fetch_status(
@@ -83,12 +86,19 @@ def fetch_status(
             repeated = {probe.name: probe for probe in _probe_operators(client, answering)}
             probes = [repeated.get(probe.name, probe) for probe in probes]
         address, report = _select_source(probes)
-        jobs = nodes = faults = None
+        jobs = nodes = faults = institutions = suspended_nodes = None
         with contextlib.suppress(ApiError):
             jobs = _fetch_document(client, address, "/v1/status/jobs", list[JobReport])
             nodes = _fetch_document(client, address, "/v1/status/nodes", list[NodeReport])
         with contextlib.suppress(ApiError):
             faults = _fetch_document(client, address, "/v1/status/faults", list[FaultSummary])
+        with contextlib.suppress(ApiError):
+            institutions = _fetch_document(
+                client, address, governance.INSTITUTIONS_PATH, list[governance.InstitutionUsage]
+            )
+            suspended_nodes = _fetch_document(
+                client, address, governance.SUSPENDED_NODES_PATH, list[governance.SuspendedNode]
+            )
     probes = [msgspec.structs.replace(p, state=_get_state(p, report)) for p in probes]
     # A leader of an earlier release does not know that it is outdated, but an upgraded peer does.
     for peer in (probe.report for probe in probes if probe.state is OperatorState.READY):
@@ -119,6 +129,8 @@ def fetch_status(
         nodes=nodes,
         operators=probes,
         faults=faults,
+        institutions=institutions,
+        suspended_nodes=suspended_nodes,
     )
 
 

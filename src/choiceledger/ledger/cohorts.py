@@ -15,6 +15,12 @@ def create_bitmap(indices: NDArray[Any]) -> BitMap:
     return BitMap(array("I", indices.astype(np.uint32).tobytes()), optimize=True)
 
 
+def create_flags(indices: BitMap, length: int) -> NDArray[np.bool_]:
+    flags = np.zeros(length, np.bool_)
+    flags[np.asarray(indices.to_array())] = True
+    return flags
+
+
 def encode_indices(indices: NDArray[Any]) -> bytes:
     """Serialize non-negative indices as a portable Roaring bitmap."""
     return create_bitmap(indices).serialize()

@@ -324,6 +324,15 @@ class ResidentsRetired(_Record, frozen=True):
     request_id: str = ""
 
 
+class NodeSuspensionSet(_Record, frozen=True):
+    """A job that starts while a node is suspended leaves out its residents."""
+
+    node_name: str
+    is_suspended: bool
+    administrator: str
+    request_id: str = ""
+
+
 class RollbackDetected(_Record, frozen=True):
     """A node holds a checkpoint that a vouch has lost. The active jobs are held."""
 
@@ -459,6 +468,11 @@ class JobSubmitted(_Record, frozen=True):
     instalment_rho_units: _Count = 0
     base_job_id: str = ""
 
+    @property
+    def initial_rho_units(self) -> int:
+        """What the job reserves at its start."""
+        return min(self.instalment_rho_units or self.rho_units, self.rho_units)
+
 
 class OutageLimitsSet(_Record, frozen=True):
     """Applies to the job's later queries. replaces and read_index are as in JobLimitsSet.
@@ -477,6 +491,29 @@ class OutageLimitsSet(_Record, frozen=True):
     request_id: str = ""
     read_index: int | None = None
     keeps_hold: bool = False
+
+
+class JobShared(_Record, frozen=True):
+    """Lets the researchers of institution read a finished job, and apply it in their jobs."""
+
+    job_id: str
+    researcher: str
+    institution: Label
+    request_id: str = ""
+
+
+class QuotaSet(_Record, frozen=True):
+    """Limits what an institution's jobs may spend in all, earlier ones included. None lifts that.
+
+    rho_units is the conversion of epsilon at the genesis entry's delta.
+    """
+
+    institution: Label
+    epsilon: float | None
+    rho_units: _Count | None
+    administrator: str
+    time_ms: int
+    request_id: str = ""
 
 
 class JobCancelled(_Record, frozen=True):
@@ -603,6 +640,7 @@ Entry = (
     | NodeSigned
     | MoveDeclared
     | ResidentsRetired
+    | NodeSuspensionSet
     | RollbackDetected
     | AbsentNodesListed
     | FaultRecorded
@@ -610,6 +648,8 @@ Entry = (
     | JobLimitsSet
     | JobSubmitted
     | OutageLimitsSet
+    | JobShared
+    | QuotaSet
     | JobCancelled
     | JobCancelledByAdministrator
     | JobPaused

@@ -85,6 +85,7 @@ class NodeRegistry:
         key_version: the log index at which operator_keys last changed.
         session_revision: a counter that advances whenever sessions changes or residents move.
         counts_revoked_nodes: whether revoked nodes raise the collusion bound, as in format 1.
+        suspended_nodes: the indices of the nodes that new jobs leave out.
         absence_times_ms: by node index, since when the ledger has listed a node as absent.
         location_revision: a counter that advances with each revocation, move and erased copy.
         moves: the log index and the residents of each move of format 4, oldest first.
@@ -106,6 +107,7 @@ class NodeRegistry:
     declared_moves: dict[int, DeclaredMove] = field(default_factory=dict)
     retired_rows: BitMap = field(default_factory=BitMap)
     erased_copy_rows: BitMap = field(default_factory=BitMap)
+    suspended_nodes: BitMap = field(default_factory=BitMap)
 
     def __post_init__(self) -> None:
         self.nodes_by_name = {node.name: node for node in self.nodes}
@@ -201,12 +203,12 @@ class NodeRegistry:
         return self._availability[column_names]
 
     def find_unexpected_nodes(self, time_ms: int) -> BitMap:
-        """Return the nodes that have been absent for too long for a new job to expect them.
+        """Return the nodes that are suspended, or too long absent for a new job to expect them.
 
         The residents of a revoked node are expected until they are retired.
         """
         oldest_ms = time_ms - _MAX_EXPECTED_ABSENCE_MS
-        return BitMap(
+        return self.suspended_nodes | BitMap(
             index
             for index, absent_ms in self.absence_times_ms.items()
             if absent_ms < oldest_ms
@@ -250,6 +252,13 @@ class NodeRegistry:
         self.location_revision += 1
         self.session_revision += 1
         self._availability.clear()
+
+    def set_suspension(self, node_name: str, is_suspended: bool) -> None:
+        require(node_name in self.nodes_by_name, ErrorCode.STALE, f"unknown node {node_name!r}")
+        nodes = BitMap([self.nodes_by_name[node_name].index])
+        self.suspended_nodes = (
+            self.suspended_nodes | nodes if is_suspended else self.suspended_nodes - nodes
+        )
 
     def record_erasures(self, node: Node, rows: Iterable[int]) -> None:
         node.erased_indices = tuple(sorted({*node.erased_indices, *rows}))

@@ -17,6 +17,7 @@ class ErrorCode(StrEnum):
     UNKNOWN_RESIDENT = "unknown_resident"
     TOO_FEW_RESIDENTS = "too_few_residents"
     TOO_MANY_JOBS = "too_many_jobs"
+    QUOTA_EXCEEDED = "quota_exceeded"
     BELOW_MINIMUM_CHARGE = "below_minimum_charge"
     UPGRADE_REQUIRED = "upgrade_required"
     VERSION_CONFLICT = "version_conflict"

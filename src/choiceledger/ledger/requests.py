@@ -13,13 +13,15 @@ from choiceledger.ledger.outcomes import ErrorCode, Outcome
 _MAX_OUTCOME_COUNT = 10_000
 _MAX_MESSAGE_LENGTH = 500
 
-_ResearcherEntry = entries.JobSubmitted | entries.OutageLimitsSet
+_ResearcherEntry = entries.JobSubmitted | entries.OutageLimitsSet | entries.JobShared
 _AdministratorEntry = (
     entries.DictionaryPublished
     | entries.ConsentFormPublished
     | entries.JobLimitsSet
     | entries.MoveDeclared
     | entries.ResidentsRetired
+    | entries.NodeSuspensionSet
+    | entries.QuotaSet
 )
 RequestEntry = _ResearcherEntry | _AdministratorEntry
 

@@ -275,6 +275,15 @@ class LedgerState:
             case entries.JobLimitsSet():
                 self.require_valid_credential(entry.administrator)
                 self.jobs.set_limits(entry, change_index)
+            case entries.QuotaSet():
+                self.require_valid_credential(entry.administrator)
+                self.jobs.set_quota(entry)
+            case entries.JobShared():
+                self.require_valid_credential(entry.researcher)
+                self.jobs.share_job(entry)
+            case entries.NodeSuspensionSet():
+                self.require_valid_credential(entry.administrator)
+                self.registry.set_suspension(entry.node_name, entry.is_suspended)
             case entries.OutageLimitsSet():
                 self.jobs.set_outage_limits(entry, change_index)
             case entries.AbsentNodesListed():
@@ -459,6 +468,8 @@ class LedgerState:
         self.registry.erased_copy_rows |= assigned - rows
         move = self.registry.declared_moves.pop(statement.move_index, None)
         self.diary_versions.record_move(node, source, rows, is_rename=move is None)
+        if move is None and source.index in self.registry.suspended_nodes:
+            self.registry.set_suspension(node.name, True)  # It holds the same diaries.
         self._move_residents(node, source, list(rows))
 
     def _move_residents(self, node: Node, source: Node, rows: list[int]) -> None:

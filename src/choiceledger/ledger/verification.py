@@ -45,6 +45,8 @@ def verify_entry(state: LedgerState, entry: entries.Entry) -> None:
                 _verify_node_statement(state, entry)
             case entries.JobSubmitted():
                 _verify_conversion(entry.rho_units, entry.epsilon, entry.delta)
+            case entries.QuotaSet() if entry.rho_units is not None:
+                _verify_conversion(entry.rho_units, entry.epsilon or 0.0, state.genesis.delta)
     except RejectedError:
         raise
     except (ChoiceLedgerError, *DECODE_ERRORS) as error:

@@ -97,6 +97,9 @@ Command = (
     | entries.JobSubmitted
     | entries.JobCancelledByAdministrator
     | entries.JobLimitsSet
+    | entries.JobShared
+    | entries.QuotaSet
+    | entries.NodeSuspensionSet
     | entries.QuarantineEnded
     | entries.OutageLimitsSet
     | entries.DictionaryPublished

@@ -195,11 +195,12 @@ class JobContext:
     """The public facts about a job, fixed at its submission.
 
     Attributes:
-        rho_units: the job's whole budget.
-        resident_count: the residents who consented and could fund the whole budget.
+        rho_units: the job's whole budget. A cap is lowered to what the residents can pay.
+        resident_count: the residents who consented and could fund what the job reserved at first.
         noise_inflation: the expected variance of released noise over the variance that a
             charge requires. It exceeds 1 because the noise of colluding nodes does not count.
         allows_replicates: whether there are enough nodes that replicates expose no small group.
+        base_changed_count: `StepResult.changed_count` as of the start, if there is a base job.
     """
 
     seed: int
@@ -207,6 +208,7 @@ class JobContext:
     resident_count: int
     noise_inflation: float
     allows_replicates: bool = False
+    base_changed_count: int = 0
 
 
 _Scale = Annotated[float, msgspec.Meta(ge=0, le=10)]

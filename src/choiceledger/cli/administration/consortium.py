@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from choiceledger.cli.administration.consortium_governance import GOVERNANCE_COMMANDS
 from choiceledger.cli.administration.consortium_jobs import JOB_COMMANDS
 from choiceledger.cli.administration.consortium_moves import MOVE_COMMANDS
 from choiceledger.cli.administration.operator_admin import format_operator, pass_administrator
@@ -51,7 +52,7 @@ _address_options = combine_options(
 )
 
 
-@click.group("consortium", commands=[*JOB_COMMANDS, *MOVE_COMMANDS])
+@click.group("consortium", commands=[*JOB_COMMANDS, *GOVERNANCE_COMMANDS, *MOVE_COMMANDS])
 def consortium_command() -> None:
     """Found a consortium, and manage its credentials and jobs."""
 

@@ -66,6 +66,16 @@ def continue_job(client: "Client", job_id: str, as_json: bool) -> None:
     print_result(client.continue_job(job_id), text, as_json)
 
 
+@job_command.command("share")
+@job_argument
+@click.option("--with", "institution", required=True, help="As in its researchers' credentials.")
+@pass_client
+def share_job(client: "Client", job_id: str, institution: str, as_json: bool) -> None:
+    """Let an institution read a finished job, and apply it. This cannot be undone."""
+    result = client.share_job(job_id, institution)
+    print_result(result, f"Job {job_id} is shared with {', '.join(result.shared_with)}.", as_json)
+
+
 @job_command.command("limits")
 @job_argument
 @outage_options

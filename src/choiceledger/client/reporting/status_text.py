@@ -1,5 +1,8 @@
 """The consortium's status as terminal text."""
 
+from collections.abc import Iterable
+
+from choiceledger.api.governance import InstitutionUsage
 from choiceledger.api.status import JobReport, NodeReport
 from choiceledger.api.times import format_time
 from choiceledger.client.reporting.formatting import format_table
@@ -47,6 +50,10 @@ def format_status(status: ConsortiumStatus) -> str:
             list(map(_format_fault, status.faults or [])),
         ),
         (
+            ["SUSPENDED NODE", "RESIDENTS"],
+            [[node.name, str(node.resident_count)] for node in status.suspended_nodes or []],
+        ),
+        (
             ["NODE", "STATE", "RESIDENTS", "LAST HEARD"],
             list(map(_format_node, nodes[:_MAX_NODE_ROW_COUNT])),
         ),
@@ -55,7 +62,21 @@ def format_status(status: ConsortiumStatus) -> str:
             lines += ["", format_table([header, *rows], len(header))]
     if len(nodes) > _MAX_NODE_ROW_COUNT:
         lines.append(f"and {len(nodes) - _MAX_NODE_ROW_COUNT} more, which --json lists")
+    if status.institutions:
+        lines += ["", format_institutions(status.institutions)]
     return "\n".join(lines)
+
+
+def format_institutions(institutions: Iterable[InstitutionUsage]) -> str:
+    rows = [["INSTITUTION", "JOBS", "EPSILON SPENT", "QUOTA", "USED", "RESERVED", "EPSILON LEFT"]]
+    for each in institutions:
+        quota = ["none", "", "", ""]
+        if each.rho_quota is not None:
+            amounts = each.rho_spent, each.rho_reserved
+            shares = [f"{rho / each.rho_quota:.0%}" if each.rho_quota else "" for rho in amounts]
+            quota = [f"{each.epsilon_quota:g}", *shares, f"{each.epsilon_left:.3g}"]
+        rows.append([each.name, str(each.job_count), f"{each.epsilon_spent:.3g}", *quota])
+    return format_table(rows, 1)
 
 
 def _format_operator(probe: OperatorProbe) -> list[str]:

@@ -162,7 +162,7 @@ def format_job_list(jobs: Iterable[ListedJob]) -> str:
                 format_submission_time(job),
                 job.kind,
                 f"finished, {failure}" if is_unreliable else job.state,
-                job.name,
+                f"{job.name} (shared by {job.shared_by})".strip() if job.shared_by else job.name,
                 job.purpose,
                 job.sample,
                 f"{job.step:,}",

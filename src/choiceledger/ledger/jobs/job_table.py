@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.cohorts import create_bitmap, decode_indices
+from choiceledger.ledger.cohorts import create_bitmap, create_flags, decode_indices
 from choiceledger.ledger.entries import (
     MAX_ACTIVE_JOB_COUNT,
     MAX_STARTED_JOB_COUNT,
@@ -26,7 +26,16 @@ from choiceledger.ledger.entries import (
 from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.jobs.absences import is_small_consortium
 from choiceledger.ledger.jobs.archive import JobArchive
-from choiceledger.ledger.jobs.records import Job, JobState, JobSummary, Participation, Query
+from choiceledger.ledger.jobs.budgets import Budgets
+from choiceledger.ledger.jobs.quotas import QuotaTable, get_key
+from choiceledger.ledger.jobs.records import (
+    Job,
+    JobState,
+    JobSummary,
+    Participation,
+    Query,
+    get_chosen_id,
+)
 from choiceledger.ledger.legacy.tasks import normalize_task
 from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
@@ -67,6 +76,7 @@ class JobTable:
         end_hashes: the hash of the entry that ended each archived job, by its submitted index.
         refill_times_ms: by researcher, when the token bucket of unsealed queries is full again.
         limits_index: that of the latest JobLimitsSet, or 0.
+        shared_jobs: by case-folded institution and then by chosen identifier, what it may read.
     """
 
     limits: JobLimits = field(default_factory=JobLimits)
@@ -75,10 +85,13 @@ class JobTable:
     end_hashes: dict[int, bytes] = field(default_factory=dict)
     refill_times_ms: dict[str, int] = field(default_factory=dict)
     limits_index: int = 0
+    quotas: QuotaTable = field(default_factory=QuotaTable)
+    shared_jobs: dict[str, dict[str, str]] = field(default_factory=dict)
 
     def attach_tables(self, consent: ConsentTable, registry: NodeRegistry) -> None:
         self.archive = JobArchive()
         self.funding = Funding(consent, registry)
+        self.budgets = Budgets(self.funding, self.quotas)
         self._consent = consent
         self._registry = registry
         self._ended_jobs: list[Job] = []
@@ -181,6 +194,7 @@ class JobTable:
         rho_units: int,
         time_ms: int,
         is_node_ready: NDArray[np.bool_] | None = None,
+        base_job_id: str = "",
     ) -> CohortForecast:
         """Count the residents that a job submitted now would have."""
         if unknown := self._registry.find_unknown_columns(use.column_names):
@@ -189,7 +203,27 @@ class JobTable:
                 f"unknown column {', '.join(map(repr, unknown))}: no data node holds it",
             )
         balances = Balances(self._consent, [job for job in self.active.values() if not job.is_idle])
-        return self.funding.forecast_cohort(use, rho_units, time_ms, balances, is_node_ready)
+        base_job = self._find_base_job(base_job_id, use)
+        return self.funding.forecast_cohort(
+            use, rho_units, time_ms, balances, is_node_ready, base_job
+        )
+
+    def count_changes_since(self, base_job: Job, time_ms: int) -> int:
+        """Count the residents who have left an ended job's population, or changed their diaries."""
+        return (
+            self.funding.count_changes_since(base_job, time_ms) - base_job.population.changed_count
+        )
+
+    def count_inherited_changes(self, job: Job, eligible: NDArray[np.bool_]) -> int:
+        """Return the changed_count with which job starts, if those are its eligible residents."""
+        if not job.submission.base_job_id:
+            return 0
+        population = self.get_job(job.submission.base_job_id).population
+        return population.count_later_changes(eligible, self._consent["node_index"], self._registry)
+
+    def list_shared_jobs(self, institution: str) -> dict[str, str]:
+        """Return the ledger's identifiers of the jobs shared with institution, by chosen ones."""
+        return self.shared_jobs.get(get_key(institution), {})
 
     def require_minimum_charge(self, rho_units: int, delta: float) -> None:
         minimum_rho_units = self.limits.minimum_charge_rho_units
@@ -222,7 +256,11 @@ class JobTable:
         rules = get_format_rules(format_version)
         self._require_limits(entry, rules)
         use = DataUse.from_submission(entry)
-        forecast = self.forecast_cohort(use, entry.rho_units, entry.time_ms)
+        limit, _ = self.quotas.compute_limits(entry.institution, self.active.values())
+        minimum_charge = self.limits.minimum_charge_rho_units * rules.has_job_limits
+        cost = max(entry.initial_rho_units, minimum_charge)
+        require(cost <= limit, ErrorCode.QUOTA_EXCEEDED, _describe_exceeded_quota(entry))
+        forecast = self.forecast_cohort(use, cost, entry.time_ms, base_job_id=entry.base_job_id)
         can_wait = rules.has_job_limits and entry.waits_for_reservations
         resident_count = forecast.funded_count if can_wait else forecast.available_count
         require(
@@ -242,8 +280,10 @@ class JobTable:
         forecast, rules = result, get_format_rules(format_version)
         job = Job(entry, index, _create_context(entry, forecast), format_version, entry.time_ms)
         job.outage_limits = entry.outage_limits
+        self.quotas.open_account(entry.institution)
         if rules.has_job_limits:
             job.minimum_charge_rho_units = self.limits.minimum_charge_rho_units
+            job.instalments_rho_units = max(entry.initial_rho_units, job.minimum_charge_rho_units)
             self._queue_check_ms = entry.time_ms
         else:
             self._start_job(job, forecast, entry.time_ms)
@@ -303,16 +343,13 @@ class JobTable:
             self._cover_deficit(job)
 
     def _cover_deficit(self, job: Job) -> None:
-        """Add the cost of the void queries to the budget, as far as most residents can pay it."""
         competitors = self.list_competitors(job)
-        affordable = self.funding.compute_affordable_budget(job, competitors, percent=50)
-        increase = max(0, min(job.deficit_rho_units, affordable - job.remaining_rho_units))
-        job.budget_change_rho_units += increase
-        job.deficit_rho_units, job.paused_at_ms, job.reason = 0, None, "repeating the void query"
+        self.budgets.cover_deficit(job, competitors)
+        job.paused_at_ms, job.reason = None, "repeating the void query"
         if job.remaining_rho_units:
             self.funding.reserve_allowances(job, job.updated_at_ms, competitors, 0)
         else:
-            reason = "most residents have no allowance left to repeat the void query"
+            reason = "the quota or most residents have no allowance left to repeat the void query"
             self.end_job(job, JobState.FAILED, reason, job.updated_at_ms)
 
     def fail_job(self, entry: entries.JobFailed) -> None:
@@ -328,11 +365,38 @@ class JobTable:
         )
         self.limits, self.limits_index, self._queue_check_ms = entry.limits, index, entry.time_ms
 
+    def set_quota(self, entry: entries.QuotaSet) -> None:
+        """Started jobs keep what they have reserved."""
+        account = self.quotas.open_account(entry.institution)
+        account.epsilon_quota, account.quota_rho_units = entry.epsilon, entry.rho_units
+        self._queue_check_ms = entry.time_ms
+
+    def share_job(self, entry: entries.JobShared) -> None:
+        job, chosen_id = self.get_job(entry.job_id), get_chosen_id(entry.job_id)
+        _require_owner(job, entry.researcher)
+        require(
+            job.state is JobState.FINISHED,
+            ErrorCode.FORBIDDEN,
+            f"job {chosen_id!r} is {job.state}; only a finished job can be shared",
+        )
+        require(
+            self.list_shared_jobs(entry.institution).get(chosen_id, job.job_id) == job.job_id,
+            ErrorCode.FORBIDDEN,
+            f"another job with the identifier {chosen_id!r} is shared with {entry.institution!r}",
+        )
+        self.shared_jobs.setdefault(get_key(entry.institution), {})[chosen_id] = job.job_id
+
     def end_job(self, job: Job, state: JobState, reason: str, time_ms: int) -> None:
         """End the job and its queries, and release its reservations."""
         self._release_job(job)
         job.state, job.reason, job.updated_at_ms, job.is_queued = state, reason, time_ms, False
         del self.active[job.job_id]
+        self.quotas.open_account(
+            job.submission.institution
+        ).ended_rho_units += job.charged_rho_units
+        if job.steps and job.rules.retains_diary_versions:
+            members = create_bitmap(np.flatnonzero(job.population.members))
+            job.population.last_members = members - job.refused
         self._ended_jobs.append(job)
         self._queue_check_ms = time_ms
 
@@ -373,6 +437,23 @@ class JobTable:
             self.archive.add_job(job, entry_hash)
             self.summaries[job.job_id] = job.create_summary()
             self.end_hashes[job.submitted_index] = entry_hash
+
+    def _find_base_job(self, base_job_id: str, use: DataUse) -> Job | None:
+        if not base_job_id:
+            return None
+        job, name = self.get_job(base_job_id), f"job {get_chosen_id(base_job_id)!r}"
+        require(
+            job.population.last_members,
+            ErrorCode.FORBIDDEN,
+            f"{name} is active, has no step, or was run by an earlier release",
+        )
+        require(
+            (get_key(use.purpose), get_key(use.institution), use.sample)
+            == (get_key(job.use.purpose), get_key(job.use.institution), job.use.sample),
+            ErrorCode.FORBIDDEN,
+            f"the releases of {name} can be reused only for its purpose, institution and sample",
+        )
+        return job
 
     def _decode_nodes(self, encoded: bytes) -> BitMap:
         node_count = len(self._registry.nodes)
@@ -446,8 +527,18 @@ class JobTable:
             return f"the consortium runs {MAX_STARTED_JOB_COUNT} jobs at a time"
         if job.rules.shares_job_slots and own_count and len(kept_jobs) >= _SHARED_SLOT_COUNT:
             return "the remaining slots are kept for researchers who have no started job"
+        cost = max(job.reserved_rho_units, job.minimum_charge_rho_units)
+        final_limit, limit = self.quotas.compute_limits(submission.institution, kept_jobs)
+        if cost > final_limit:
+            self.end_job(job, JobState.FAILED, _describe_exceeded_quota(submission), time_ms)
+            return ""
+        if cost > limit:
+            return "other jobs of the institution have reserved the rest of its quota"
         balances = cache.setdefault(tuple(kept_jobs), Balances(self._consent, kept_jobs))
-        forecast = self.funding.forecast_cohort(job.use, submission.rho_units, time_ms, balances)
+        base_job = self._find_base_job(submission.base_job_id, job.use)
+        forecast = self.funding.forecast_cohort(
+            job.use, job.reserved_rho_units, time_ms, balances, base_job=base_job
+        )
         can_displace = not job.has_started and any(each.is_idle for each in kept_jobs)
         is_displaced = job.has_started and job.rules.requeues_displaced_jobs
         waits = submission.waits_for_reservations or can_displace or is_displaced
@@ -474,13 +565,24 @@ class JobTable:
             job.state, job.reason, job.paused_at_ms = JobState.RUNNING, "", None
         is_first_start, job.is_queued, job.has_started = not job.has_started, False, True
         competitors = self.list_competitors(job)
-        self.funding.reserve_allowances(job, time_ms, competitors, job.remaining_rho_units)
+        if is_first_start and job.submission.base_job_id:
+            members = self.get_job(job.submission.base_job_id).population.last_members
+            job.population.members = create_flags(members, len(self._consent))
+        _, funded = self.funding.reserve_allowances(
+            job, time_ms, competitors, job.reserved_rho_units
+        )
         job.is_small_consortium = is_small_consortium(
             self.funding.count_eligible_by_node(job),
             self._registry.count_expected_nodes(job.excluded_nodes),
         )
         if is_first_start:
-            job.context = replace(job.context, allows_replicates=not job.is_small_consortium)
+            self.budgets.limit_cap(job, competitors)
+            job.context = replace(
+                job.context,
+                rho_units=job.remaining_rho_units,
+                allows_replicates=not job.is_small_consortium,
+                base_changed_count=self.count_inherited_changes(job, funded),
+            )
 
     def _release_job(self, job: Job) -> None:
         self.discard_queries(job)
@@ -535,6 +637,13 @@ def _count_own_jobs(entry: entries.JobSubmitted, jobs: list[Job]) -> int:
 def _create_context(entry: entries.JobSubmitted, forecast: CohortForecast) -> JobContext:
     return JobContext(
         entry.seed, entry.rho_units, forecast.available_count, forecast.noise_inflation
+    )
+
+
+def _describe_exceeded_quota(entry: entries.JobSubmitted) -> str:
+    return (
+        f"the job would exceed the quota of institution {entry.institution!r}; "
+        "`choiceledger status` shows what is left, and an administrator can raise it"
     )
 
 

@@ -40,6 +40,7 @@ class Population:
         diary_version: the registry's at version_index, or 0 once a node has had to read another.
         retained_counters: by node index, the import counter of the store that the job reads, if
             that is not the node's current one.
+        last_members: once the job has ended, the eligible residents of its latest query.
     """
 
     members: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
@@ -54,6 +55,19 @@ class Population:
     version_index: int = 0
     diary_version: int = 0
     retained_counters: dict[int, int] = field(default_factory=dict)
+    last_members: BitMap = field(default_factory=BitMap)
+
+    def count_later_changes(
+        self,
+        eligible: NDArray[np.bool_],
+        resident_nodes: NDArray[np.integer],
+        registry: NodeRegistry,
+    ) -> int:
+        """Return changed_count for a later job. eligible flags some of last_members."""
+        count = self.changed_count + self.eligible_count - int(np.count_nonzero(eligible))
+        if (changed_nodes := registry.find_changed_nodes(self.version_index)) is not None:
+            count += int(np.count_nonzero(eligible & changed_nodes.take(resident_nodes)))
+        return count
 
     def count_changes(
         self,

@@ -36,7 +36,7 @@ from choiceledger.ledger.jobs.job_table import (
 from choiceledger.ledger.jobs.records import Job, JobState, Query, Seal, Step
 from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
-from choiceledger.ledger.residents.consent import ConsentTable, extend_column
+from choiceledger.ledger.residents.consent import ConsentTable
 from choiceledger.ledger.residents.funding import record_refusals
 from choiceledger.privacy.checksums import WORD_MODULUS, has_valid_checksum
 from choiceledger.privacy.masked_vectors import (
@@ -81,8 +81,13 @@ class QueryTable:
         )
         require(entry.minimum_node_count >= 1, ErrorCode.INVALID, "minimum_node_count is below 1")
         validate_plan(entry.plan, job, b"" if job.queries else job.incumbent)
+        competitors = self._jobs.list_competitors(job)
+        if not self._jobs.budgets.reserve_instalment(job, competitors, entry.plan.rho_units):
+            # No query opens. The planner is asked again, with the lowered budget.
+            self._jobs.funding.reserve_allowances(job, entry.time_ms, competitors, 0)
+            return
         consenting, eligible = self._jobs.funding.reserve_allowances(
-            job, entry.time_ms, self._jobs.list_competitors(job), entry.plan.rho_units
+            job, entry.time_ms, competitors, entry.plan.rho_units
         )
         record_refusals(job, consenting & ~eligible, index)
         eligible_count = int(np.count_nonzero(eligible))
@@ -92,8 +97,6 @@ class QueryTable:
             else:
                 self._jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
             return
-        for earlier_query in job.queries:
-            earlier_query.eligible = extend_column(earlier_query.eligible, len(eligible))
         population = job.population
         population.refused_count = job.consenting_count - eligible_count
         if job.is_population_fixed:
@@ -101,6 +104,7 @@ class QueryTable:
         elif job.rules.retains_diary_versions:
             population.version_index, population.retained_counters = index, {}
             population.diary_version = self._registry.diary_version
+            population.changed_count = self._jobs.count_inherited_changes(job, eligible)
         if job.rules.fixes_population:
             population.eligible_count, population.opened_index = eligible_count, index
         query = Query(

@@ -23,6 +23,7 @@ from choiceledger.ledger.jobs.absences import Absences, Coverage
 from choiceledger.ledger.jobs.populations import Population
 from choiceledger.ledger.nodes import Session
 from choiceledger.ledger.residents.consent import DataUse, extend_column
+from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
 from choiceledger.queries.records import (
     Estimate,
     JobContext,
@@ -212,6 +213,8 @@ class Job:
         budget_change_rho_units: the job's budget less that of its submission.
         deficit_rho_units: the cost of void queries that have left too little of the budget, or 0.
             The job waits until its researcher adds that to the budget.
+        instalments_rho_units: what the job has reserved so far, spent or not. Without a cap, that
+            is its budget.
     """
 
     submission: JobSubmitted
@@ -257,6 +260,7 @@ class Job:
     population: Population = field(default_factory=Population)
     budget_change_rho_units: int = 0
     deficit_rho_units: int = 0
+    instalments_rho_units: int = MAX_ALLOWANCE_RHO_UNITS
 
     @property
     def job_id(self) -> str:
@@ -274,6 +278,10 @@ class Job:
     def is_population_fixed(self) -> bool:
         """Whether residents who enrol or consent now must wait for the next job."""
         return self.rules.fixes_population and self.spent_rho_units > 0
+
+    @property
+    def admits_residents(self) -> bool:
+        return not (self.is_population_fixed or self.submission.base_job_id)
 
     @property
     def has_unenforced_hold(self) -> bool:
@@ -297,6 +305,11 @@ class Job:
     @property
     def remaining_rho_units(self) -> int:
         return self.submission.rho_units + self.budget_change_rho_units - self.spent_rho_units
+
+    @property
+    def reserved_rho_units(self) -> int:
+        """The part of remaining_rho_units that the job holds of its members' allowances."""
+        return min(self.remaining_rho_units, self.instalments_rho_units - self.spent_rho_units)
 
     @property
     def incumbent(self) -> bytes:
@@ -345,6 +358,8 @@ class Job:
             extend_column(column, row_count)
             for column in (self.used, self.charged, self.cohort, *self.absence_counts)
         )
+        for query in self.queries:
+            query.eligible = extend_column(query.eligible, row_count)
 
     def record_pause(self, reason: str, time_ms: int) -> None:
         self.state, self.reason, self.missing_nodes = JobState.PAUSED, reason, BitMap()
@@ -354,6 +369,8 @@ class Job:
     def record_deficit(self) -> None:
         """Call this when a sealed query ends without a step."""
         planned = self.steps[-1].remaining_rho_units if self.steps else self.context.rho_units
+        void_rho_units = self.spent_rho_units - self.coverage.rho_units
+        planned = min(planned, self.remaining_rho_units + void_rho_units)
         is_exhausted = 100 * self.remaining_rho_units < _MIN_REMAINING_PERCENT * planned
         if is_exhausted and self.format_version >= 5:
             self.deficit_rho_units = planned - self.remaining_rho_units

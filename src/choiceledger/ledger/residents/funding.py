@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from choiceledger.ledger.cohorts import create_bitmap
+from choiceledger.ledger.cohorts import create_bitmap, create_flags
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.jobs.populations import Exclusions, exclude_residents
 from choiceledger.ledger.jobs.records import Job, Refusal
@@ -22,7 +22,7 @@ from choiceledger.ledger.residents.consent import ConsentTable, DataUse, extend_
 
 # A job starts although other jobs hold this share of its residents, which costs it 0.5% in standard
 # error. With no tolerance, one resident of a small allowance would make all jobs run in turn.
-_TOLERATED_RESERVED_PERCENT = 1
+TOLERATED_LOSS_PERCENT = 1
 # Several passes over one block of the columns find it in the CPU cache.
 _BLOCK_ROW_COUNT = 2**14
 # Above this share of rows, gathering them for a few forecasts costs more than one pass over all.
@@ -62,7 +62,7 @@ class CohortForecast:
     def must_queue(self) -> bool:
         """Whether the job would lose too many residents to other jobs' reservations."""
         return (
-            100 * self.reserved_count > _TOLERATED_RESERVED_PERCENT * self.funded_count
+            100 * self.reserved_count > TOLERATED_LOSS_PERCENT * self.funded_count
             or self.available_count < MINIMUM_COHORT_SIZE <= self.funded_count
         )
 
@@ -116,10 +116,13 @@ class Funding:
         time_ms: int,
         balances: Balances,
         is_node_ready: NDArray[np.bool_] | None = None,
+        base_job: Job | None = None,
     ) -> CohortForecast:
         """Without is_node_ready, every node is taken to be ready."""
         excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
         consenting, exclusions = self._compute_consent(use, time_ms, excluded_nodes)
+        if base_job:
+            consenting &= create_flags(base_job.population.last_members, len(consenting))
         funded = consenting & (balances.unspent >= rho_units)
         node_count, unreachable_count = self._registry.counted_node_count, 0
         if is_node_ready is not None:
@@ -138,7 +141,7 @@ class Funding:
     def reserve_allowances(
         self, job: Job, time_ms: int, other_jobs: list[Job], query_rho_units: int
     ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        """Reserve the rest of the job's budget. Return who consents, and who of them is funded.
+        """Reserve job.reserved_rho_units. Return who consents, and who of them is funded.
 
         Recomputing this at every query follows consent and other jobs' releases. A
         resident must fund the job's unsealed queries as well as query_rho_units.
@@ -152,7 +155,7 @@ class Funding:
                 missing_column_count=max(exclusions.missing_column_count, job.missing_column_count),
                 unexpected_count=max(exclusions.unexpected_count, job.unexpected_count),
             )
-        if job.is_population_fixed:
+        if not job.admits_residents:
             consenting &= extend_column(job.population.members, len(consenting))
         _, _, job.missing_column_count, job.unexpected_count = exclusions
         if job.rules.fixes_population:
@@ -166,7 +169,7 @@ class Funding:
         total_cost = sum(map(_compute_max_reservation, [job, *other_jobs]))
         reserved, is_scarce = np.empty_like(spent), np.empty_like(funded)
         for block in _iterate_blocks(len(funded)):
-            charge = _compute_charge(job, job.remaining_rho_units, block)
+            charge = _compute_charge(job, job.reserved_rho_units, block)
             np.multiply(funded[block], charge, out=reserved[block])
             is_scarce[block] = allowance[block] - spent[block] < total_cost
         # Other jobs' columns are read only for the residents who cannot fund total_cost.
@@ -197,16 +200,25 @@ class Funding:
             reserved -= charge
             if job.rules.funds_whole_job:
                 # What this query reserved from absent residents could make another job refuse them.
-                remaining_charge = _compute_charge(job, job.remaining_rho_units, block)
+                remaining_charge = _compute_charge(job, job.reserved_rho_units, block)
                 np.minimum(reserved, remaining_charge, out=reserved)
 
     def compute_affordable_budget(self, job: Job, other_jobs: list[Job], percent: int) -> int:
         """Return the most that job can still charge percent of its members who are not refused."""
-        members = create_bitmap(np.flatnonzero(job.population.members)) - job.refused
+        is_funded = (job.reserved > 0) | (job.charged > 0)
+        members = create_bitmap(np.flatnonzero(job.population.members & is_funded)) - job.refused
         rows = np.asarray(members.to_array(), np.intp)
         unreserved = Balances(self._consent, other_jobs).compute_unreserved(rows)
         rank = len(rows) * (100 - percent) // 100
         return int(np.partition(unreserved, rank)[rank]) if len(rows) else 0
+
+    def count_changes_since(self, base_job: Job, time_ms: int) -> int:
+        """Return the changed_count of a job on base_job, if all its members could still pay."""
+        excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
+        eligible, _ = self._compute_consent(base_job.use, time_ms, excluded_nodes)
+        population, nodes = base_job.population, self._consent["node_index"]
+        eligible &= create_flags(population.last_members, len(eligible))
+        return population.count_later_changes(eligible, nodes, self._registry)
 
     def count_eligible_by_node(self, job: Job, time_ms: int | None = None) -> NDArray[np.intp]:
         """Count those who consent at time_ms and were funded at the last reservation, or may join.
@@ -218,7 +230,7 @@ class Funding:
         is_funded = (job.reserved > 0) | (job.charged[: len(job.reserved)] > 0)
         eligible = consenting & extend_column(is_funded, len(consenting))
         is_member = extend_column(job.population.members, len(consenting))
-        if job.is_population_fixed:
+        if not job.admits_residents:
             eligible &= is_member
         elif job.rules.fixes_population:
             can_pay = Balances(self._consent, []).unspent >= _compute_remaining_cost(job)
@@ -236,6 +248,7 @@ class Funding:
         if not job.is_population_fixed:
             availability = self._registry.get_node_availability(job.use.column_names)
             population.columnless_nodes = create_bitmap(np.flatnonzero(availability))
+        if job.admits_residents:
             return exclusions
         rows = np.flatnonzero(consenting & ~extend_column(population.members, len(consenting)))
         count = _count(
@@ -270,7 +283,7 @@ def record_refusals(job: Job, is_refused: NDArray[np.bool_], index: int) -> None
 
 def _compute_remaining_cost(job: Job) -> int:
     """Return the most that the job may still charge any resident."""
-    return max(job.remaining_rho_units, job.minimum_charge_rho_units)
+    return max(job.reserved_rho_units, job.minimum_charge_rho_units)
 
 
 def _compute_max_reservation(job: Job) -> int:

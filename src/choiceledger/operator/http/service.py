@@ -147,13 +147,17 @@ class HttpService:
     def announce_state(self, state: str) -> None:
         self._send_call(RemoteCall(next(self._call_ids), "announce_state", (state,)))
 
-    def forecast_cohort(self, use: DataUse, rho_units: int) -> CohortForecast:
+    def forecast_cohort(
+        self, use: DataUse, rho_units: int, base_job_id: str = ""
+    ) -> CohortForecast:
         """Forecast with the nodes that are ready, or with all while the leader cannot say."""
         state, is_node_ready = self.state, None
         if self.view.ready_nodes is not None:
             ready_indices = BitMap.deserialize(self.view.ready_nodes).to_array()
             is_node_ready = np.isin(np.arange(len(state.registry.nodes)), ready_indices)
-        return state.jobs.forecast_cohort(use, rho_units, self.get_time_ms(), is_node_ready)
+        return state.jobs.forecast_cohort(
+            use, rho_units, self.get_time_ms(), is_node_ready, base_job_id
+        )
 
     def get_time_ms(self) -> int:
         return round(read_monotonic_ms() + self._clock_offset_ms)

@@ -84,7 +84,8 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
     if coverage.not_expected > tolerance:
         warnings.append(
             f"the result omits {coverage.not_expected:.1%} of the consenting residents, because "
-            "their nodes had been absent for a week or were removed by `job continue`. "
+            "their nodes were suspended, had been absent for a week or were removed by "
+            "`job continue`. "
             f"The intervals may not cover {_describe_bias(coverage.not_expected, most_count)}"
         )
     if coverage.retired > max(tolerance, _MIN_NOTABLE_BIAS / math.sqrt(most_count)):

@@ -53,6 +53,15 @@ def get_own_job(call: Call, job_id: str) -> Job:
     return job
 
 
+def get_readable_job(call: Call, job_id: str) -> Job:
+    """Return the caller's own job, or else one that is shared with the caller's institution."""
+    jobs = call.service.state.jobs
+    shared_id = jobs.list_shared_jobs(call.caller.institution).get(job_id)
+    if shared_id and jobs.qualify_job_id(job_id, call.caller.name) not in jobs.summaries:
+        return jobs.get_job(shared_id)
+    return get_own_job(call, job_id)
+
+
 def compute_budget(request: api.Budget) -> int:
     """Return the job's rho units. The cap is an epsilon of tens of millions."""
     rho_units = convert_epsilon_to_rho_units(request.epsilon, request.delta)
@@ -184,13 +193,13 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
 
 
 def _find_calibration(call: Call, fit: records.FittedModel) -> CalibrationTask | None:
-    task = decode_task(get_own_job(call, fit.job_id).submission.task)
+    task = decode_task(get_readable_job(call, fit.job_id).submission.task)
     return task if isinstance(task, CalibrationTask) else None
 
 
 def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, str, records.Estimate]:
     """Return a fit or a calibration, with its model file and its last estimate."""
-    job = get_own_job(call, job_id)
+    job = get_readable_job(call, job_id)
     if not (model_text := get_model_text(job)):
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is not a fit")
     if job.state is not JobState.FINISHED or job.estimate is None:

@@ -36,6 +36,7 @@ from choiceledger.operator.http.documents.job_requests import (
     create_fit_task,
     create_task,
     get_own_job,
+    get_readable_job,
     parse_texts,
     validate_label,
 )
@@ -203,31 +204,41 @@ async def list_jobs(call: Call) -> api.JobList:
     name, jobs = call.caller.name, []
     is_long = len(call.service.state.jobs.summaries) > _LIST_BATCH_SIZE
     async with _long_list_lock if is_long else contextlib.nullcontext():
+        table = call.service.state.jobs
+        shared_ids = {
+            job_id
+            for chosen_id, job_id in table.list_shared_jobs(call.caller.institution).items()
+            if table.qualify_job_id(chosen_id, name) not in table.summaries
+        }
         summaries = [
-            each for each in call.service.state.jobs.list_summaries() if each.researcher == name
+            each
+            for each in table.list_summaries()
+            if each.researcher == name or each.job_id in shared_ids
         ]
         for count, summary in enumerate(summaries, 1):
             needs_archive = job_documents.is_unconverged_fit(summary)
             if needs_archive or count % _LIST_BATCH_SIZE == 0:
                 await asyncio.sleep(0)
             job = call.service.state.jobs.find_job(summary.job_id) if needs_archive else None
-            jobs.append(job_documents.create_summary(summary, job))
+            shared_by = summary.researcher if summary.job_id in shared_ids else ""
+            listed = job_documents.create_summary(summary, job)
+            jobs.append(msgspec.structs.replace(listed, shared_by=shared_by))
     return api.JobList(jobs)
 
 
 async def show_job(call: Call) -> bytes:
-    return _encode_status(call, _get_addressed_job(call))
+    return _encode_status(call, _get_readable_job(call))
 
 
 async def show_details(call: Call) -> api.JobDetails:
-    job, state = _get_addressed_job(call), call.service.state
+    job, state = _get_readable_job(call), call.service.state
     only_dictionary = state.dictionary if state.dictionary_version == 1 else None
     return job_documents.create_details(job, _get_step_hash(call, job), only_dictionary)
 
 
 async def list_steps(call: Call) -> api.StepPage:
     first_step = call.decode_query(_StepQuery).start
-    return job_documents.create_step_page(_get_addressed_job(call), first_step, _STEP_PAGE_SIZE)
+    return job_documents.create_step_page(_get_readable_job(call), first_step, _STEP_PAGE_SIZE)
 
 
 async def cancel_job(call: Call) -> bytes:
@@ -283,6 +294,10 @@ def _update_outage_limits(
 
 def _get_addressed_job(call: Call) -> Job:
     return get_own_job(call, call.request.match_info["job_id"])
+
+
+def _get_readable_job(call: Call) -> Job:
+    return get_readable_job(call, call.request.match_info["job_id"])
 
 
 def _get_step_hash(call: Call, job: Job) -> bytes:
