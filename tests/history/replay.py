@@ -445,7 +445,7 @@ class Replay:
         return min(amounts[len(amounts) // 100], self._compute_quota_left(job, others) - job.spent)
 
     def _reserve_instalment(self, job: Job, cost: int) -> bool:
-        """Return whether the budget still covers a query of cost."""
+        """Return False if the budget is lowered, and no longer covers a query of cost."""
         total = (
             job.spent + cost + sum(q.opened.plan["rho_units"] for q in _list_unsealed_queries(job))
         )
@@ -457,7 +457,8 @@ class Replay:
             if job.instalments < min(needed, job.budget):
                 job.budget = job.instalments
                 self.counts["lowered budgets"] += 1
-        return total <= job.budget
+                return total <= job.budget
+        return True
 
     def _compute_available(self, other_jobs: list[Job]) -> np.ndarray:
         reserved = sum(other.reserved for other in other_jobs)
