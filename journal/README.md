@@ -88,6 +88,9 @@ Each entry records a design decision, the options and their measurements. Figure
 | [ledger-export](ledger-export.md) | A hash chain, a signed head and a file checksum detect every single-byte change and truncation |
 | [health](health.md) | An operator is ready when a linearizable read succeeds on it |
 | [forced-recovery](forced-recovery.md) | Nodes return revocations, erasures and charges after a vouch, and no query is released for a second cohort |
+| [void-queries](void-queries.md) | A job whose budget went to a void query pauses, and measures again once its researcher agrees. Fits needed no change |
+| [instalments](instalments.md) | A job with a cap reserves its expected cost and doubles that when needed. A base job fixes a later job's population |
+| [institution-quotas](institution-quotas.md) | A quota counts the sum of an institution's jobs, so no move or revocation affects it |
 
 ## Clients and residents
 

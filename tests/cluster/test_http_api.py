@@ -24,6 +24,7 @@ ROLES_BY_PREFIX = {
     "/v1/withdrawals": {"researcher", "administrator"},
     "/v1/audit/": {"auditor"},
     "/v1/admin/": {"administrator"},
+    "/v1/status/institutions": {"administrator", "auditor", "operator", "researcher"},
     **dict.fromkeys(("/v1/status/", "/metrics/"), ("administrator", "auditor", "operator")),
     **dict.fromkeys(
         (

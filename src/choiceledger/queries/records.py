@@ -173,6 +173,7 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
         estimand: names the quantity that the intervals cover.
         outage_covariance: what covariance must gain to hold for the residents of an outage too.
         quadratic: the shape of a fit's log-likelihood near the estimate.
+        members: the results of a search, as `tasks.search.results` encodes them.
     """
 
     progress: float
@@ -188,6 +189,7 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
     estimand: str = ""
     outage_covariance: bytes = b""
     quadratic: QuadraticRecord | None = None
+    members: bytes = b""
 
 
 @dataclass(frozen=True)

@@ -78,10 +78,8 @@ def create_command(
 ) -> None:
     """Create a certificate authority, a ledger, and DIRECTORY/operators/NAME for each operator."""
     from choiceledger.consensus.entries import Member
-    from choiceledger.consensus.leases import LEASE_DURATION_HOURS
     from choiceledger.consortium import create_consortium
 
-    names = [name for name, _, _ in operators]
     members = [Member(*operator) for operator in operators]
     consortium = create_consortium(
         directory, members, relay_addresses, delta, public_addresses, link_address
@@ -89,8 +87,7 @@ def create_command(
     _print_consortium(consortium, as_json)
     if not as_json:
         print_progress(
-            f"If the operators first start over {LEASE_DURATION_HOURS} h from now, they wait until "
-            f"an administrator runs `choiceledger operator vouch {' '.join(names)}`."
+            "Start every operator, and then run `choiceledger operator found` as an administrator."
         )
 
 
