@@ -12,6 +12,8 @@ from choiceledger.privacy.accounting import DEFAULT_DELTA, PrivacyParameterError
 from choiceledger.queries.results import ResultTable
 
 JOB_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}\Z"
+# A member of a search is JOB.NUMBER.
+RESULT_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}(\.[0-9]{1,4})?\Z"
 
 JobId = Annotated[str, Meta(pattern=JOB_ID_PATTERN)]
 Sample = Literal["all", "estimation", "holdout"]
@@ -220,6 +222,36 @@ class Coverage(msgspec.Struct, frozen=True):
     joined_late: float = 0.0
 
 
+class SearchMember(msgspec.Struct, frozen=True):
+    """One model of a search. It has a rank if it has standard errors.
+
+    Attributes:
+        job_id: names it as a fit.
+        options: for a variant of a catalog, the choice of each option.
+        rank: by the maximum log-likelihood, from 1 for the highest.
+        best_rank, worst_rank: the ranks that the 95% intervals of its differences permit.
+        log_likelihood_difference, aic_difference, bic_difference: its value minus that of rank 1.
+        difference_standard_error: of the first. The other two have twice as much.
+    """
+
+    name: str
+    job_id: str
+    options: dict[str, str]
+    converged: bool
+    partly_converged: bool
+    parameter_count: int
+    parameters: dict[str, ParameterEstimate]
+    warnings: tuple[str, ...]
+    rank: int | None = None
+    is_rank_resolved: bool = False
+    best_rank: int | None = None
+    worst_rank: int | None = None
+    log_likelihood_difference: float | None = None
+    difference_standard_error: float | None = None
+    aic_difference: float | None = None
+    bic_difference: float | None = None
+
+
 class JobStatus(JobSummary, frozen=True):
     """A job as of its latest committed step.
 
@@ -235,6 +267,7 @@ class JobStatus(JobSummary, frozen=True):
         estimand: in a finished job, names the quantity that the intervals cover.
         diary_version: jobs with the same number read the same diary of every resident whom they
             share. None before the first step, or if a node had to change its diaries in mid-job.
+        models: those of a finished search, by rank.
     """
 
     commit_index: int
@@ -253,6 +286,7 @@ class JobStatus(JobSummary, frozen=True):
     coverage: Coverage | None = None
     estimand: str = ""
     diary_version: int | None = None
+    models: tuple[SearchMember, ...] = ()
 
 
 class QuadraticDetails(msgspec.Struct, frozen=True):
@@ -272,6 +306,8 @@ class JobDetails(msgspec.Struct, frozen=True):
         task: the task as the ledger records it.
         columns: the definitions of the job's columns, with their units, as of its submission.
         quadratic: the shape of a finished fit's log-likelihood, if the fit recorded it.
+        difference_errors: the standard error of the difference between the log-likelihoods of each
+            two of job.models that have a rank.
     """
 
     job: JobStatus
@@ -282,6 +318,7 @@ class JobDetails(msgspec.Struct, frozen=True):
     task: dict[str, Any] = {}
     columns: tuple[ColumnDefinition, ...] = ()
     quadratic: QuadraticDetails | None = None
+    difference_errors: list[list[float]] = []
 
 
 class StepSummary(msgspec.Struct, frozen=True):

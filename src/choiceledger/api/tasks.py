@@ -21,6 +21,12 @@ class FitRequest(_TaskRequest, frozen=True, tag="fit"):
     start_from: str | None = None
 
 
+class SearchRequest(_TaskRequest, frozen=True, tag="search"):
+    """files maps a name to the text of a model file or a catalog."""
+
+    files: dict[Annotated[str, msgspec.Meta(min_length=1, max_length=200)], str]
+
+
 class PredictionRequest(_TaskRequest, frozen=True, tag="predict", omit_defaults=True):
     """fit is a finished fit. weight, a column, replaces the weight of its model.
 
@@ -82,6 +88,7 @@ class TabulationRequest(_TaskRequest, frozen=True, tag="tabulate"):
 
 TaskRequest = (
     FitRequest
+    | SearchRequest
     | PredictionRequest
     | ElasticityRequest
     | ComparisonRequest

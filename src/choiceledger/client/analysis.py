@@ -152,8 +152,8 @@ class AnalysisClient(JobClient):
         from choiceledger.client.analysis_results import AnalysisResult
 
         job = self.get_job(job_id)
-        if job.kind == "fit":
-            raise JobError(f"job {job_id} is a fit; call get_result")
+        if method_name := {"fit": "get_result", "search": "get_search"}.get(job.kind):
+            raise JobError(f"job {job_id} is a {job.kind}; call {method_name}")
         return AnalysisResult(job)
 
     def _run_analysis(self, task: tasks.TaskRequest, options: JobOptions) -> "AnalysisResult":

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 from typing import TYPE_CHECKING, Unpack
 
 from choiceledger.api import jobs as api
@@ -16,6 +17,10 @@ if TYPE_CHECKING:
 
     from choiceledger.client.reporting.model_tables import ModelTable
     from choiceledger.client.results import FitResult, ModelEstimates
+    from choiceledger.client.search_results import SearchResult
+
+# Paths of model files or catalogs, whose stems name them, or their paths or texts by name.
+SearchSources = ModelSource | Iterable[ModelSource] | Mapping[str, ModelSource]
 
 
 class Client(AnalysisClient):
@@ -89,6 +94,20 @@ class Client(AnalysisClient):
         task = _create_fit_request(model, iterations, start_from, proposer)
         return self.submit_task(task, **options)
 
+    def search(self, models: SearchSources, **options: Unpack[JobOptions]) -> "SearchResult":
+        """Fit and rank model files, or the variants of catalogs, and wait for the result."""
+        return self.get_search(self.wait(self.submit_search(models, **options).job_id).job_id)
+
+    def submit_search(self, models: SearchSources, **options: Unpack[JobOptions]) -> api.JobStatus:
+        """Start a search and return at once."""
+        return self.submit_task(tasks.SearchRequest(_read_search_files(models)), **options)
+
+    def get_search(self, job_id: str) -> "SearchResult":
+        """Return the result of a finished search. This spends nothing."""
+        from choiceledger.client.search_results import SearchResult
+
+        return SearchResult(self.get_details(job_id), self.get_result)
+
     def calibrate(
         self,
         fit: FitReference,
@@ -158,6 +177,19 @@ class Client(AnalysisClient):
         steps = self.get_steps(jobs[0].job.job_id) if is_single_fit else []
         sections = [Section(job, steps, item) for job, item in zip(jobs, ratio_tables, strict=True)]
         write_report(path, sections)
+
+
+def _read_search_files(models: SearchSources) -> dict[str, str]:
+    if isinstance(models, Mapping):
+        return {name: read_model_source(model) for name, model in models.items()}
+    files: dict[str, str] = {}
+    for model in [models] if isinstance(models, str | os.PathLike) else models:
+        is_text = isinstance(model, str) and "\n" in model
+        name = f"model{len(files) + 1}" if is_text else Path(model).stem
+        if name in files:
+            raise JobError(f"two files are named {name!r}; rename one, or give it only once")
+        files[name] = read_model_source(model)
+    return files
 
 
 def _create_fit_request(

@@ -231,6 +231,6 @@ def read_model_source(model: ModelSource) -> str:
 
 
 def _get_job_path(job_id: str) -> str:
-    if not re.fullmatch(api.JOB_ID_PATTERN, job_id):
+    if not re.fullmatch(api.RESULT_ID_PATTERN, job_id):
         raise ApiError(ErrorCode.UNKNOWN_JOB, f"unknown job {job_id!r}")
     return f"/v1/jobs/{job_id}"

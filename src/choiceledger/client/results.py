@@ -198,7 +198,8 @@ class FitResult(JobResult, ModelEstimates):
     def __init__(self, details: JobDetails) -> None:
         job = details.job
         if job.kind not in ("fit", "calibrate"):
-            raise JobError(f"job {job.job_id} is not a fit")
+            advice = f"; name one of its models, such as {job.job_id}.1" * (job.kind == "search")
+            raise JobError(f"job {job.job_id} is not a fit{advice}")
         JobResult.__init__(self, job)
         parameters = job.parameters.values()
         is_determined = np.array([item.standard_error is not None for item in parameters])

@@ -113,7 +113,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         estimate, late_share, inference.active_fractions, session.context.resident_count
     )
     statistics = compute_fit_statistics(releases, session) | estimate.statistics
-    context = session.context
+    context, session.outcome = session.context, (scales, inference)
     capped_count = count_capped_residents(context.rho_units, context.resident_count)
     statistics["capped_resident_count"] = float(capped_count), 0.0
     if estimate.converged:
@@ -133,6 +133,10 @@ class FitPlanner:
         self._task, self._model = task, parse_model(task.model_text)
         self._step_count, self._progress = 0, 0.0
         self._start_fit(task, context, create_null_parameters(self._model))
+
+    @property
+    def session(self) -> FitSession:
+        return self._session
 
     def propose_query(self, remaining_rho_units: int) -> QueryPlan:
         # A voided query is charged without a result, so less may be left than the fit knows.

@@ -8,7 +8,7 @@ import copy
 import math
 from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 import numpy as np
@@ -23,6 +23,10 @@ from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import JobContext, Move, QueryPlan, StepResult
+
+if TYPE_CHECKING:
+    from choiceledger.estimation.inference.estimate import Inference
+    from choiceledger.estimation.search.scaling import Scales
 
 _Result = TypeVar("_Result")
 Procedure = Generator[QueryPlan, StepResult, _Result]
@@ -44,6 +48,7 @@ class FitSession:
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
         changed_share: the sum, over the steps, of the share of the residents who had changed.
+        outcome: what the committed estimate came from, for the members of a search.
     """
 
     model: Model
@@ -60,6 +65,7 @@ class FitSession:
     standard_errors: tuple[float | None, ...] = ()
     independent_plans: Sequence[QueryPlan] = ()
     changed_share: float = 0.0
+    outcome: "tuple[Scales, Inference] | None" = None
     cohort_size: int = field(init=False)
     generator: np.random.Generator = field(init=False)
     _sum_noise: float = field(init=False)

@@ -20,6 +20,7 @@ from choiceledger.client.reporting.formatting import (
     format_number,
     format_table,
 )
+from choiceledger.client.reporting.search_tables import create_ranking_table
 from choiceledger.queries.intervals import compute_interval
 
 
@@ -33,6 +34,8 @@ def describe_status(job: JobStatus) -> str:
     if job.state != "finished":
         reason = f" ({job.reason})" if job.reason else ""
         return f"{job.state.upper()}{reason}: the numbers below are not a result"
+    if job.models and not job.converged:
+        return "finished, WITH WARNINGS: use only the models that converged"
     if job.kind != "fit":
         return "finished" if job.converged else "UNRELIABLE: do not use these numbers"
     status = describe_convergence(job)
@@ -100,6 +103,8 @@ def tabulate_estimates(
 
 
 def create_result_tables(job: JobStatus) -> list[Table]:
+    if job.models:
+        return [create_ranking_table(job.models)]
     return create_fit_tables(job) if job.kind == "fit" else create_analysis_tables(job)
 
 
@@ -153,7 +158,7 @@ def format_job_list(jobs: Iterable[ListedJob]) -> str:
     rows = [(*labels, "Steps", "Epsilon", "Rho spent")]
     for job in jobs:
         is_unreliable = job.state == "finished" and not job.converged
-        failure = "not converged" if job.kind == "fit" else "no result"
+        failure = {"fit": "not converged", "search": "with warnings"}.get(job.kind, "no result")
         if job.partly_converged:
             failure = "partly converged"
         rows.append(

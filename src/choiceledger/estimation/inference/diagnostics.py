@@ -26,7 +26,7 @@ from choiceledger.queries.records import Estimate, QuadraticRecord
 _MAX_UNUSABLE_SHARE = 0.01
 
 UNCONVERGED = "not converged: {} (allow more iterations or raise epsilon)"
-_UNIDENTIFIED = (
+UNIDENTIFIED = (
     "not identified by these data at this epsilon: {} (raise epsilon; if that does not help, they "
     "are collinear, too rare, or predict choices perfectly)"
 )
@@ -43,7 +43,7 @@ _UNSCALED = (
     "too few residents have the attribute to find its unit: {} (check that it is not always zero, "
     "then give the parameter a scale or raise epsilon)"
 )
-_AT_BOUND = "at a bound: {} (read its interval only up to the bound)"
+AT_BOUND = "at a bound: {} (read its interval only up to the bound)"
 _SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the attributes)"
 _UNDEFINED = (
     "not converged: {} (about {:.1%} of the residents have an undefined utility at the last point; "
@@ -82,12 +82,12 @@ def convert_inference(
     # Such residents also widen the interval, so a large shift counts however wide that is.
     is_sensitive = shifts > INTERVAL_Z * np.minimum(errors, scales.units / 8)
     for is_affected, template in [
-        (is_undetermined & ~is_wrong_sign, _UNIDENTIFIED),
+        (is_undetermined & ~is_wrong_sign, UNIDENTIFIED),
         (is_held, _UNDETERMINED_NEST),
         (is_unconverged & ~is_wrong_sign, UNCONVERGED),
         (is_on_ridge, _ON_RIDGE),
         (is_failed & ~scales.is_scale_known, _UNSCALED),
-        (inference.is_at_bound & ~is_failed, _AT_BOUND),
+        (inference.is_at_bound & ~is_failed, AT_BOUND),
         (is_sensitive, _SENSITIVE),
     ]:
         if is_affected.any():
@@ -104,7 +104,8 @@ def convert_inference(
     def convert_covariance(matrix: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return matrix widened and in reported units, and the derivatives of those units."""
         matrix = widen_covariance(matrix, factors)
-        derivatives = _compute_interval_factors(scales, point, np.sqrt(np.diag(matrix)))
+        half_widths = INTERVAL_Z * np.minimum(np.sqrt(np.diag(matrix)), scales.units)
+        derivatives = scales.coordinates.compute_secants(point, half_widths)
         derivatives[is_unknown] = np.nan
         return np.outer(derivatives, derivatives) * matrix, derivatives
 
@@ -239,18 +240,3 @@ def _diagnose_signs(
         )
         for item in found
     ]
-
-
-def _compute_interval_factors(scales: Scales, point: FloatArray, errors: FloatArray) -> FloatArray:
-    """Return the derivatives of the parameters by their coordinates, as secants of the intervals.
-
-    The delta method fails for a standard deviation near zero, where the map is a square root. An
-    interval that reaches zero in the coordinate must do so in the parameter.
-    """
-    half_widths = INTERVAL_Z * np.minimum(errors, scales.units)
-    lower, middle, upper = scales.coordinates.convert_to_parameters(
-        point + np.outer([-1, 0, 1], half_widths)
-    )
-    upward = np.where(point > half_widths, (upper - lower) / 2, upper - middle)
-    factors: FloatArray = np.maximum(middle - lower, upward) / half_widths
-    return factors

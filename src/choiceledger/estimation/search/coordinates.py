@@ -46,6 +46,17 @@ class Coordinates:
         derivatives[indices] = (parameters[indices] + self.offsets / parameters[indices]) / 2
         return derivatives
 
+    def compute_secants(self, point: FloatArray, half_widths: FloatArray) -> FloatArray:
+        """Return the derivatives of the parameters by their coordinates, as secants of intervals.
+
+        The delta method fails for a standard deviation near zero, where the map is a square root.
+        An interval that reaches zero in the coordinate must do so in the parameter.
+        """
+        lower, middle, upper = self.convert_to_parameters(point + np.outer([-1, 0, 1], half_widths))
+        upward = np.where(point > half_widths, (upper - lower) / 2, upper - middle)
+        secants: FloatArray = np.maximum(middle - lower, upward) / half_widths
+        return secants
+
     def compute_second_derivatives(self, parameters: FloatArray) -> FloatArray:
         """Return those of the standard deviations alone."""
         derivatives = self.compute_derivatives(parameters)[list(self.indices)]

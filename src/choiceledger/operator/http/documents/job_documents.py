@@ -18,6 +18,7 @@ from choiceledger.operator.http.documents.job_coverage import (
     create_coverage,
     list_coverage_warnings,
 )
+from choiceledger.operator.http.documents.job_members import list_members
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.intervals import INTERVAL_Z, compute_interval
@@ -114,6 +115,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         coverage=coverage,
         estimand=estimand,
         diary_version=(step and job.population.diary_version) or None,
+        models=_collect_members(job),
     )
 
 
@@ -135,9 +137,10 @@ def create_details(
         _unpack_matrix(estimate.covariance).tolist(),
         job.submission.researcher,
         job.submission.institution,
-        msgspec.to_builtins(task),
+        {x: y for x, y in msgspec.to_builtins(task).items() if x != "compressed_members"},
         columns,
         create_quadratic_details(estimate),
+        _collect_difference_errors(job),
     )
 
 
@@ -205,6 +208,46 @@ def _collect_parameters(
             )
         parameters[name] = api.ParameterEstimate(value, error, lower, upper, all_residents)
     return parameters
+
+
+def _collect_members(job: Job) -> tuple[api.SearchMember, ...]:
+    """Return the models of a search by rank."""
+    members = sorted(list_members(job), key=lambda x: x[2].rank.rank if x[2].rank else math.inf)
+    documents: list[api.SearchMember] = []
+    for member_id, member, result in members:
+        estimate, size = result.estimate, len(member.parameter_names)
+        names = member.parameter_names
+        document = api.SearchMember(
+            member.name,
+            member_id,
+            member.options,
+            estimate.converged,
+            _is_partly_converged(job, estimate),
+            size,
+            _collect_parameters(estimate, names, result.values) if result.values else {},
+            estimate.warnings,
+        )
+        if rank := result.rank:
+            added_count = size - len(members[0][1].parameter_names)
+            penalty = added_count * math.log(job.steps[-1].cohort_size)
+            document = msgspec.structs.replace(
+                document,
+                rank=rank.rank,
+                is_rank_resolved=rank.best_rank == rank.worst_rank,
+                best_rank=rank.best_rank,
+                worst_rank=rank.worst_rank,
+                log_likelihood_difference=rank.difference,
+                difference_standard_error=float(np.frombuffer(rank.difference_errors, "<f4")[0]),
+                aic_difference=2 * (added_count - rank.difference),
+                bic_difference=penalty - 2 * rank.difference,
+            )
+        documents.append(document)
+    return tuple(documents)
+
+
+def _collect_difference_errors(job: Job) -> list[list[float]]:
+    ranks = sorted(filter(None, (x.rank for _, _, x in list_members(job))), key=lambda x: x.rank)
+    return [np.frombuffer(rank.difference_errors, "<f4").tolist() for rank in ranks]
 
 
 def _collect_statistics(estimate: Estimate, kind: str) -> dict[str, api.Statistic]:

@@ -1,5 +1,6 @@
 """Turns a researcher's request into a task and a budget."""
 
+import contextlib
 import math
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from choiceledger.ledger.jobs.records import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.documents.job_documents import get_model_text, get_parameters
+from choiceledger.operator.http.documents.job_members import find_member_job, list_members
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
@@ -28,6 +30,7 @@ from choiceledger.tasks.elasticities.record import ElasticityTask
 from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import decode_task
 from choiceledger.tasks.screen.record import ScreeningTask
+from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
 from choiceledger.tasks.validate.record import ValidationTask
@@ -55,6 +58,10 @@ def get_own_job(call: Call, job_id: str) -> Job:
 
 def get_readable_job(call: Call, job_id: str) -> Job:
     """Return the caller's own job, or else one that is shared with the caller's institution."""
+    if "." in job_id:
+        with contextlib.suppress(RejectedError):
+            if member := find_member_job(get_readable_job(call, job_id.partition(".")[0]), job_id):
+                return member
     jobs = call.service.state.jobs
     shared_id = jobs.list_shared_jobs(call.caller.institution).get(job_id)
     if shared_id and jobs.qualify_job_id(job_id, call.caller.name) not in jobs.summaries:
@@ -101,6 +108,11 @@ def create_task(call: Call, request: tasks.TaskRequest, parsed: ParsedTexts = _N
     match request:
         case tasks.FitRequest():
             return create_fit_task(call, request)
+        case tasks.SearchRequest():
+            for name, text in request.files.items():
+                validate_label("the model name", name)
+                _check_periods(text)
+            return SearchTask(request.files)
         case tasks.PredictionRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
             return PredictionTask(
@@ -141,12 +153,16 @@ def create_task(call: Call, request: tasks.TaskRequest, parsed: ParsedTexts = _N
             return ComparisonTask((first, second))
 
 
-def create_fit_task(call: Call, request: tasks.FitRequest) -> FitTask:
-    if any(line.count(".") > _MAX_PERIODS_PER_LINE for line in request.model.split("\n")):
+def _check_periods(model_text: str) -> None:
+    if any(line.count(".") > _MAX_PERIODS_PER_LINE for line in model_text.split("\n")):
         raise HttpError(
             HttpErrorCode.BAD_REQUEST,
             f"a line of the model has more than {_MAX_PERIODS_PER_LINE} periods; split it",
         )
+
+
+def create_fit_task(call: Call, request: tasks.FitRequest) -> FitTask:
+    _check_periods(request.model)
     start_values, start_covariance = {}, b""
     if request.start_from is not None:
         job, _, estimate = _get_finished_fit(call, request.start_from)
@@ -201,7 +217,8 @@ def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, str, records.Estima
     """Return a fit or a calibration, with its model file and its last estimate."""
     job = get_readable_job(call, job_id)
     if not (model_text := get_model_text(job)):
-        raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is not a fit")
+        advice = f"; name one of its models, such as {job_id}.1" * bool(list_members(job))
+        raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is not a fit{advice}")
     if job.state is not JobState.FINISHED or job.estimate is None:
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is {job.state}, not finished")
     return job, model_text, job.estimate

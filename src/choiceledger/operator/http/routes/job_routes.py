@@ -238,7 +238,10 @@ async def show_details(call: Call) -> api.JobDetails:
 
 async def list_steps(call: Call) -> api.StepPage:
     first_step = call.decode_query(_StepQuery).start
-    return job_documents.create_step_page(_get_readable_job(call), first_step, _STEP_PAGE_SIZE)
+    job = _get_readable_job(call)
+    if "." in get_chosen_id(job.job_id):  # A member's steps are those of its search.
+        return api.StepPage(job.submission.parameter_names, [], None)
+    return job_documents.create_step_page(job, first_step, _STEP_PAGE_SIZE)
 
 
 async def cancel_job(call: Call) -> bytes:

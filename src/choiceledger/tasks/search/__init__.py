@@ -1,0 +1,1 @@
+"""The task `search`: fits and ranks many specifications in one job."""

@@ -1,0 +1,97 @@
+"""What the members of a search reuse of an ordinary fit."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from choiceledger.estimation.inference.nonlinearity import widen_covariance
+from choiceledger.estimation.search.scaling import Mask, Scales
+from choiceledger.estimation.session import FitSession
+from choiceledger.model.formulas import compute_sandwich_covariance
+from choiceledger.model.structure import Model
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import Estimate
+from choiceledger.tasks.search.statistics import Subspace
+
+
+@dataclass(frozen=True)
+class BaseFit:
+    """A quadratic model of the mean log-likelihood, whose negative Hessian along axes is I.
+
+    Attributes:
+        point: the estimate in the coordinates of scales, moved off a standard deviation of 0.
+        axes: as columns. Of all whitening axes, they are the nearest to the parameters' ridges.
+        gradient: at point. It and the covariances are along axes.
+        covariance: of the whole error in gradient. The next two are parts of it.
+        hessian_error: the relative error of the Hessian along a typical direction.
+        is_determined: whether each parameter has a standard error.
+        changed_count: that of the fit's last step.
+    """
+
+    model: Model
+    subspace: Subspace
+    estimate: Estimate
+    scales: Scales
+    point: FloatArray
+    axes: FloatArray
+    gradient: FloatArray
+    covariance: FloatArray
+    sampling_covariance: FloatArray
+    outage_covariance: FloatArray
+    hessian_error: float
+    is_determined: Mask
+    mean_weight: float
+    changed_count: int
+
+    @property
+    def noise_covariance(self) -> FloatArray:
+        return self.covariance - self.sampling_covariance - self.outage_covariance
+
+    @property
+    def trip_count(self) -> float:
+        """The mean over the residents who have a usable trip."""
+        return max(self.scales.trip_count / self.scales.active_fraction, 1.0)
+
+
+def create_base_fit(
+    session: FitSession, estimate: Estimate, subspace: Subspace, changed_count: int
+) -> BaseFit | None:
+    """Return None if the fit has no standard errors, or if it ran in an atlas."""
+    if session.outcome is None or not any(estimate.standard_errors):
+        return None
+    scales, inference = session.outcome
+    derivatives, count = inference.derivatives, session.context.resident_count
+    stddevs = np.sqrt(count * np.diag(inference.inverse_hessian))
+    correlations = count * inference.inverse_hessian / np.outer(stddevs, stddevs)
+    values, vectors = np.linalg.eigh(correlations)
+    roots = np.sqrt(values.clip(np.finfo(np.float64).eps))
+    axes = stddevs[:, None] * (vectors * roots @ vectors.T)
+    to_axes = vectors / roots @ vectors.T / stddevs
+
+    # The reported errors allow for more than the inference does, such as a skewed likelihood.
+    errors = np.array(estimate.standard_errors, np.float64)
+    factors = np.fmax(errors / inference.standard_errors, 1)
+    factors[list(scales.coordinates.indices)] = 1
+    covariance = widen_covariance(inference.covariance, factors)
+    # The gradient vanishes at the estimate, except along a parameter that a bound holds.
+    basis, estimated = derivatives.basis, scales.coordinates.convert_to_point(session.incumbent)
+    step = basis.convert_step(estimated - derivatives.centre)
+    remainder = derivatives.compute_gradient() - derivatives.negative_hessian.floor_matrix() @ step
+    multipliers = inference.is_at_bound * (basis.convert_step(np.eye(len(step))) @ remainder)
+    point = np.maximum(estimated, scales.lowest_centre)
+    return BaseFit(
+        model=session.model,
+        subspace=subspace,
+        estimate=estimate,
+        scales=scales,
+        point=point,
+        axes=axes,
+        gradient=multipliers @ axes - to_axes @ (point - estimated),
+        covariance=compute_sandwich_covariance(to_axes, covariance),
+        sampling_covariance=compute_sandwich_covariance(to_axes, inference.sampling_covariance),
+        outage_covariance=compute_sandwich_covariance(to_axes, inference.outage_covariance),
+        hessian_error=float(np.median(derivatives.negative_hessian.compute_relative_errors())),
+        is_determined=np.isfinite(errors),
+        mean_weight=session.mean_weight,
+        changed_count=changed_count,
+    )

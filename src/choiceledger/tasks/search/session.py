@@ -1,0 +1,149 @@
+"""Issues a search's queries, and tracks its budget and the ledger's incumbent."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+
+import msgspec
+import numpy as np
+
+from choiceledger.estimation.planner import FitPlanner
+from choiceledger.estimation.session import Procedure
+from choiceledger.estimation.task import FitTask
+from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import Estimate, JobContext, QueryPlan, StepResult
+from choiceledger.tasks.handlers import create_stationary_plan
+from choiceledger.tasks.search.base_fits import BaseFit, create_base_fit
+from choiceledger.tasks.search.statistics import (
+    FitQuery,
+    MoveQuery,
+    RankingQuery,
+    SearchStatistic,
+    Subspace,
+    decode_statistic,
+    encode_statistic,
+    restore_fit_plan,
+)
+
+
+@dataclass
+class SearchSession:
+    """Costs are in rho units.
+
+    Attributes:
+        incumbent: the ledger's. It holds the parameters of the latest ordinary fit, and zeros.
+        independent_plans: the queries that will follow the current one, whatever its result.
+        changed_count: that of the latest step.
+    """
+
+    context: JobContext
+    incumbent: FloatArray
+    independent_plans: Sequence[QueryPlan] = ()
+    changed_count: int = 0
+    step_count: int = 0
+    remaining_units: int = field(init=False)
+    cohort_size: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.remaining_units, self.cohort_size = self.context.rho_units, self.context.resident_count
+
+    @property
+    def spent_units(self) -> int:
+        return self.context.rho_units - self.remaining_units
+
+    def compute_noise(self, rho_units: float) -> float:
+        """Return the noise in a mean of vectors with a clip norm of 1."""
+        return compute_sum_noise(self.context, rho_units) / self.cohort_size
+
+    def compute_cost(self, clip_norm: float, noise: float) -> float:
+        """Return the cost at which a mean of vectors with clip_norm has that noise."""
+        return (clip_norm * self.compute_noise(1) / noise) ** 2
+
+    def run_fit(
+        self, task: FitTask, subspace: Subspace, rho_units: float
+    ) -> Procedure[tuple[FloatArray, Estimate, BaseFit | None, float]]:
+        """Run an ordinary fit within rho_units. Return values, estimate, base, mean weight."""
+        remaining_units, changed_count = max(int(rho_units), 1), self.changed_count
+        seed = self.context.seed + self.step_count
+        planner = FitPlanner(task, replace(self.context, seed=seed, rho_units=remaining_units))
+        while True:
+            plan = self._wrap_plan(planner.propose_query(remaining_units), subspace)
+            others = [self._wrap_plan(x, subspace) for x in planner.propose_independent_queries()]
+            result, query = yield from self._run_plan(plan, others)
+            assert isinstance(query, FitQuery)
+            remaining_units = min(remaining_units - result.plan.rho_units, self.remaining_units)
+            remaining_units = max(remaining_units, 0)
+            result = replace(
+                result,
+                plan=restore_fit_plan(result.plan, query),
+                remaining_rho_units=remaining_units,
+                changed_count=result.changed_count - changed_count,
+            )
+            if (estimate := planner.record_result(result)).progress == 1:
+                values = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
+                base = create_base_fit(planner.session, estimate, subspace, self.changed_count)
+                return values, estimate, base, planner.session.mean_weight
+
+    def run_query(
+        self, query: MoveQuery | RankingQuery
+    ) -> Procedure[tuple[dict[str, Release], StepResult]]:
+        """The costs of query's blocks are in rho units."""
+        cost = math.ceil(sum(block.cost for block in query.blocks))
+        statistic, word_count = encode_statistic(query), count_words(query.blocks)
+        plan = create_stationary_plan(self.incumbent, statistic, word_count, cost)
+        result, recorded = yield from self._run_plan(plan)
+        assert not isinstance(recorded, FitQuery)
+        return decode_blocks(recorded.blocks, result), result
+
+    def _run_plan(
+        self, plan: QueryPlan, independent_plans: Sequence[QueryPlan] = ()
+    ) -> Procedure[tuple[StepResult, SearchStatistic]]:
+        """Ask plan again after any query that this planner would not have asked.
+
+        Another leader may have asked that, if its rounding took another branch.
+        """
+        expected = decode_statistic(plan.statistic)
+        while True:
+            self.independent_plans = independent_plans
+            result = yield plan
+            self.incumbent = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
+            self.remaining_units, self.cohort_size = result.remaining_rho_units, result.cohort_size
+            self.changed_count, self.step_count = result.changed_count, self.step_count + 1
+            if _is_same_query(recorded := decode_statistic(result.plan.statistic), expected):
+                return result, recorded
+            plan, independent_plans = self._replace_incumbent(plan), ()
+
+    def _wrap_plan(self, plan: QueryPlan, subspace: Subspace) -> QueryPlan:
+        candidates = plan.get_candidates()
+        statistic = encode_statistic(FitQuery(subspace, candidates[0].tobytes(), plan.statistic))
+        padded = np.pad(candidates, [(0, 0), (0, len(self.incumbent) - plan.parameter_count)])
+        plan = msgspec.structs.replace(
+            plan, candidates=padded.tobytes(), parameter_count=padded.shape[1], statistic=statistic
+        )
+        return self._replace_incumbent(plan)
+
+    def _replace_incumbent(self, plan: QueryPlan) -> QueryPlan:
+        incumbent = self.incumbent.astype("<f4").tobytes()
+        candidates = incumbent + plan.candidates[len(incumbent) :]
+        return msgspec.structs.replace(plan, candidates=candidates)
+
+
+def _is_same_query(recorded: object, expected: object) -> bool:
+    """Return whether the two differ only by rounding. A fit checks its own statistic."""
+    match expected:
+        case _ if type(recorded) is not type(expected):
+            return False
+        case FitQuery(subspace):
+            return isinstance(recorded, FitQuery) and _is_same_query(recorded.subspace, subspace)
+        case msgspec.Struct() if isinstance(recorded, msgspec.Struct):
+            return _is_same_query(*map(msgspec.structs.astuple, (recorded, expected)))
+        case dict() if isinstance(recorded, dict):
+            return _is_same_query(tuple(recorded.items()), tuple(expected.items()))
+        case tuple() if isinstance(recorded, tuple):
+            return len(recorded) == len(expected) and all(map(_is_same_query, recorded, expected))
+        case np.ndarray() | float() if isinstance(recorded, np.ndarray | float):
+            tolerance = 1e-6 * np.abs(expected).max(initial=0)
+            is_same_shape = np.shape(recorded) == np.shape(expected)
+            return is_same_shape and bool(np.all(np.abs(recorded - expected) <= tolerance))
+    return recorded == expected

@@ -1,0 +1,135 @@
+"""What a search asks of each resident: the contents of `QueryPlan.statistic`."""
+
+import zlib
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from choiceledger.estimation.search.coordinates import Coordinates
+from choiceledger.queries.blocks import Block
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import QueryPlan
+
+
+class _Statistic(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class Subspace(_Statistic, frozen=True):
+    """A model as nodes evaluate it: embedding maps its parameters to those of a union."""
+
+    union_index: int
+    embedding: FloatArray
+
+
+class FitQuery(_Statistic, frozen=True, tag="search/fit/1"):
+    """One query of an ordinary fit, whose candidates are the first columns of the plan's.
+
+    Attributes:
+        incumbent: candidate 0. The ledger has that of the previous fit, until a move is accepted.
+    """
+
+    subspace: Subspace
+    incumbent: bytes
+    statistic: bytes
+
+
+class ScoreDifferences(_Statistic, frozen=True):
+    """Compares the scores at the members' moves with those at the base's point.
+
+    Each block but the norm has one row per member, and is multiplied by mixing_matrix.
+
+    Blocks:
+        scores: the differences along axes, without their multiple of normals.
+        score_norm: the norm of that block.
+        curvatures: the negated second differences along each member's `compute_ridges`, minus the
+            base's along its own.
+        variances: the differences of the squared scores along each member's ridges.
+
+    Attributes:
+        point: the base's, in coordinates.
+        axes: as columns. They whiten the base's Hessian.
+        normals: each member's nearest point, along axes. Its own parameters have no component.
+        embeddings: shape (member_count, size, size). Each maps a member's point, whose
+            parameters are spread over the columns that are not zero, to the base's.
+    """
+
+    coordinates: Coordinates
+    point: FloatArray
+    axes: FloatArray
+    normals: FloatArray
+    mixing_matrix: FloatArray
+    embeddings: FloatArray | None = None
+
+
+class MoveQuery(_Statistic, frozen=True, tag="search/moves/1"):
+    """One iteration of several members' searches. Block `gain.N` tests the move of member N.
+
+    Attributes:
+        incumbents, moves: one row for each of member_indices, in the parameters of subspace.
+        is_near: per member, whether the incumbent may share the move's draws.
+    """
+
+    blocks: tuple[Block, ...]
+    subspace: Subspace
+    mean_weight: float
+    member_indices: tuple[int, ...]
+    incumbents: FloatArray
+    moves: FloatArray
+    is_near: tuple[bool, ...]
+    differences: ScoreDifferences | None = None
+
+
+class RankingQuery(_Statistic, frozen=True, tag="search/ranking/1"):
+    """The log-likelihoods of all members, on one cohort.
+
+    Attributes:
+        points: by union index, the rows of parameters to evaluate.
+        contrasts: by block name, what multiplies the log-likelihoods of all points, in order.
+    """
+
+    blocks: tuple[Block, ...]
+    mean_weight: float
+    points: dict[int, FloatArray]
+    contrasts: dict[str, FloatArray]
+
+
+SearchStatistic = FitQuery | MoveQuery | RankingQuery
+
+
+def restore_fit_plan(plan: QueryPlan, query: FitQuery) -> QueryPlan:
+    """Return plan as the fit within the search asked it."""
+    size = query.subspace.embedding.shape[1]
+    candidates = query.incumbent + plan.get_candidates()[1:, :size].tobytes()
+    return msgspec.structs.replace(
+        plan, candidates=candidates, parameter_count=size, statistic=query.statistic
+    )
+
+
+def compute_ridges(axes: FloatArray) -> FloatArray:
+    """Return, as unit rows along axes, how all parameters move with each one's estimate."""
+    ridges: FloatArray = axes / np.linalg.norm(axes, axis=1, keepdims=True)
+    return ridges
+
+
+def encode_statistic(statistic: SearchStatistic) -> bytes:
+    return msgspec.msgpack.encode(statistic, enc_hook=_encode_array)
+
+
+def decode_statistic(data: bytes) -> SearchStatistic:
+    statistic: SearchStatistic = msgspec.msgpack.decode(
+        data, type=SearchStatistic, dec_hook=_decode_array
+    )
+    return statistic
+
+
+def _encode_array(value: Any) -> object:
+    if isinstance(value, np.generic):
+        return value.item()
+    return value.shape, zlib.compress(np.asarray(value, "<f8").tobytes())
+
+
+def _decode_array(_: type, value: Any) -> FloatArray:
+    shape, content = value
+    return np.frombuffer(zlib.decompress(content), "<f8").reshape(shape)

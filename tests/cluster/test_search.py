@@ -1,0 +1,72 @@
+"""A specification search on a running cluster, through the command line and Python."""
+
+import pytest
+
+from choiceledger.client.errors import ApiError
+from tests.cluster.harness import get_error_line
+from tests.cluster.population import MODEL_TEXT, PURPOSE, TRUE_VALUES
+
+BUDGET = {"purpose": PURPOSE, "epsilon": 2000.0}
+BUDGET_ARGUMENTS = ("--purpose", PURPOSE, "--epsilon", 2000)
+CATALOG_TEXT = (
+    MODEL_TEXT.replace("b_cost = {}", "b_cost = { optional = true }")
+    + """
+[options.time]
+linear = {}
+squared.replace = { time_drive = "time_drive ** 2", time_transit = "time_transit ** 2" }
+"""
+)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster()
+
+
+@pytest.fixture(scope="module")
+def search(cluster):
+    return cluster.client.search({"catalog": CATALOG_TEXT}, job_id="study", **BUDGET)
+
+
+def test_command_ranks_model_files_by_their_stems(cluster, tmp_path):
+    paths = tmp_path / "no cost.toml", tmp_path / "full.toml"
+    paths[0].write_text(MODEL_TEXT.replace("b_cost = {}", "b_cost = { fixed = 0 }"))
+    paths[1].write_text(MODEL_TEXT)
+    job = cluster.run_json("search", *paths, *BUDGET_ARGUMENTS)
+    assert job["rho_spent"] > 0
+    ranking = [(model["name"], model["rank"], model["converged"]) for model in job["models"]]
+    assert ranking == [("full", 1, True), ("no cost", 2, True)]
+    for name, parameter in job["models"][0]["parameters"].items():
+        error = parameter["standard_error"]
+        assert parameter["estimate"] == pytest.approx(TRUE_VALUES[name], abs=4 * error)
+    text = cluster.run_command("job", "show", job["job_id"]).stdout
+    assert f"{job['job_id']}.2  full" in text
+    result = cluster.run_command("search", paths[1], paths[1], *BUDGET_ARGUMENTS)
+    assert "two files are named 'full'" in get_error_line(result)
+
+
+def test_member_is_a_fit_that_reports_ratios_and_analyses_accept(cluster, search, tmp_path):
+    best, client = search.models[0], cluster.client
+    assert best.options == {"time": "linear", "b_cost": "kept"} and best.is_rank_resolved
+    fit = search.get_fit(best.name)
+    assert (fit.job_id, fit.job.kind, fit.converged) == ("study.1", "fit", True)
+    ratio = fit.compute_ratio("b_time", "b_cost")
+    assert ratio.estimate == pytest.approx(1 / 0.6, abs=ratio.upper - ratio.lower)
+    assert client.validate(fit, **BUDGET).converged
+    assert client.fit(MODEL_TEXT, start_from=fit, **BUDGET).converged
+    compared = client.compare("study.2", "study.1", **BUDGET).statistics[
+        "log_likelihood_difference"
+    ]
+    ranked = search.compute_difference("catalog-2", "study.1")
+    assert ranked.value == pytest.approx(compared.value, rel=0.1) and ranked.lower > 0
+    assert search.to_dataframe().loc["catalog-2", "option.b_cost"] == "dropped"
+    for job_ids in ("study.1", ["study", "study.3"]):
+        client.write_report(job_ids, tmp_path / "report.html")
+        assert "b_cost" in (tmp_path / "report.html").read_text()
+
+
+def test_search_itself_and_unknown_members_are_refused_as_fits(cluster, search):
+    with pytest.raises(ApiError, match=r"name one of its models, such as study\.1"):
+        cluster.client.validate(search.job_id, **BUDGET)
+    with pytest.raises(ApiError, match=r"unknown job 'study\.5'"):
+        cluster.client.get_job("study.5")

@@ -1,0 +1,129 @@
+"""Each member of a search is a real fit. The oracle shares no code with the product."""
+
+import numpy as np
+import pytest
+
+from benchmarks.cases.catalogs import convert_to_diaries, fit_logit
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
+from choiceledger.tasks.registry import create_planner
+from choiceledger.tasks.search.record import SearchTask
+from tests.search.panels import OPTIONS, create_catalog, generate_trips, run_search
+from tests.search.test_catalogs import MODEL_TEXT, NEST_OPTION, OPTIONAL_TEXT
+
+
+def fit_oracles(catalog, members):
+    return [fit_logit(catalog.select_variant(member.options)) for member, _ in members]
+
+
+def assert_members_match_pooled_fits(members, trips):
+    """Estimates within a third of a standard error, and standard errors within 15%."""
+    diaries, log_likelihoods = convert_to_diaries(trips), []
+    for member, result in members:
+        pooled = fit_pooled(parse_model(member.model_text), diaries, thread_count=1)
+        errors = np.sqrt(np.diag(pooled.covariance))
+        assert result.estimate.converged, result.estimate.warnings
+        assert (result.values - pooled.estimates) / errors == pytest.approx(0 * errors, abs=1 / 3)
+        assert result.estimate.standard_errors == pytest.approx(errors, rel=0.15)
+        log_likelihoods.append(pooled.log_likelihood)
+    differences = [result.rank.difference for _, result in members]
+    assert differences == pytest.approx(log_likelihoods - np.max(log_likelihoods), abs=5)
+
+
+def test_members_without_noise_equal_the_oracle():
+    catalog = create_catalog(generate_trips())
+    job, members = run_search({"a": catalog.format_text()}, generate_trips(), offline_fraction=0)
+    oracles = fit_oracles(catalog, members)
+    best = max(oracle.resident_log_likelihoods.sum() for oracle in oracles)
+    assert job.estimate.converged
+    for (member, result), oracle in zip(members, oracles, strict=True):
+        items = member.parameter_names, result.values, result.estimate.standard_errors
+        for name, value, error in zip(*items, strict=True):
+            assert value == pytest.approx(oracle.estimates[name], abs=error / 10)
+            assert error == pytest.approx(oracle.standard_errors[name], rel=0.06)
+        log_likelihood = oracle.resident_log_likelihoods.sum()
+        assert result.rank.difference == pytest.approx(log_likelihood - best, abs=1)
+        assert result.estimate.statistics["log_likelihood"][0] == pytest.approx(
+            log_likelihood, 1e-3
+        )
+
+
+def test_intervals_cover_and_resolved_ranks_are_right_with_noise():
+    trips, scores, range_flags = generate_trips(), [], []
+    catalog = create_catalog(trips)
+    for seed in range(5):
+        _, members = run_search({"a": catalog.format_text()}, trips, 3.0, seed)
+        oracles = fit_oracles(catalog, members)
+        totals = np.array([oracle.resident_log_likelihoods.sum() for oracle in oracles])
+        ranks = np.array([result.rank.rank for _, result in members])
+        is_clearly_better = totals[:, None] - totals > 0.02 * len(trips)
+        assert is_clearly_better.any() and (ranks[:, None] < ranks)[is_clearly_better].all()
+        for (member, result), oracle, total in zip(members, oracles, totals, strict=True):
+            expected = [oracle.estimates[name] for name in member.parameter_names]
+            scores += [*np.subtract(result.values, expected) / result.estimate.standard_errors]
+            rank = result.rank
+            range_flags.append(rank.best_rank <= np.sum(totals >= total) <= rank.worst_rank)
+    assert np.mean(np.abs(scores) < 1.96) > 0.92
+    assert np.std(scores) > 0.3
+    assert np.mean(range_flags) > 0.92
+
+
+def test_equal_models_have_unresolved_ranks():
+    _, members = run_search({"a": MODEL_TEXT, "b": MODEL_TEXT}, generate_trips(), 3.0)
+    assert [(x.rank.best_rank, x.rank.worst_rank) for _, x in members] == [(1, 2), (1, 2)]
+
+
+def test_random_coefficients_and_nests_match_pooled_fits():
+    trips = generate_trips(1000)
+    choice = 'random.parameters.asc_bus = { distribution = "normal" }'
+    text = OPTIONAL_TEXT + NEST_OPTION.replace('["drive", "bus"]', '["drive", "walk"]') + choice
+    _, members = run_search({"a": text}, trips, offline_fraction=0)
+    assert_members_match_pooled_fits(members, trips)
+
+
+def test_distant_members_get_a_base_of_their_own():
+    trips = generate_trips(1000, income_effect=-6)
+    options = {name: OPTIONS[name] for name in ("rain", "income")}
+    files = {"a": create_catalog(trips, options).format_text()}
+    _, members = run_search(files, trips, offline_fraction=0)
+    assert_members_match_pooled_fits(members, trips)
+
+
+def test_all_members_use_the_trips_that_every_model_can():
+    trips = generate_trips(1000).copy()
+    trips.loc[::5, "rain"] = np.nan
+    dry_text = MODEL_TEXT.replace(" + b_rain * (rain)", "").replace("b_rain = {}\n", "")
+    mixed_text = dry_text.replace("asc_bus = {}", 'asc_bus = { distribution = "normal" }')
+    _, members = run_search({"a": MODEL_TEXT, "b": mixed_text}, trips, offline_fraction=0)
+    assert_members_match_pooled_fits(members, trips.dropna())
+    for _, result in members:
+        assert any("of the trips were left out" in text for text in result.estimate.warnings)
+
+
+def test_member_keeps_its_own_bound():
+    bounded_text = MODEL_TEXT.replace("b_rain = {}", "b_rain = { lower = -0.25 }")
+    _, members = run_search({"a": bounded_text, "b": MODEL_TEXT}, generate_trips(1000))
+    index = members[0][0].parameter_names.index("b_rain")
+    bounded, free = (result for _, result in members)
+    assert bounded.values[index] == pytest.approx(-0.25) and free.values[index] < -0.5
+    assert bounded.estimate.warnings[0].startswith("at a bound: b_rain")
+    assert (bounded.rank.rank, free.rank.rank) == (2, 1)
+
+
+def test_underfunded_search_stops_early_and_names_an_epsilon():
+    job, members = run_search({"a": OPTIONAL_TEXT}, generate_trips(1000), 0.2)
+    assert not job.estimate.converged and job.spent_share < 0.15
+    for _, result in members:
+        assert result.rank is None and "needs an epsilon of about" in result.estimate.warnings[0]
+
+
+def test_new_leader_rebuilds_the_same_search_from_the_steps():
+    job, _ = run_search({"a": OPTIONAL_TEXT}, generate_trips(), 3.0)
+    planner = create_planner(SearchTask({"a": OPTIONAL_TEXT}).resolve(None), job.context)
+    remaining_units, incumbent = job.context.rho_units, b""
+    for step in job.steps:
+        assert planner.propose_query(remaining_units) == step.plan
+        assert step.plan.candidates.startswith(incumbent)
+        estimate, remaining_units = planner.record_result(step), step.remaining_rho_units
+        incumbent = step.plan.get_candidates()[step.accepted_index].tobytes()
+    assert estimate == job.estimate
