@@ -1,0 +1,61 @@
+# The family interface, cross-nested logits and latent classes
+
+## Problem
+
+No type said what a model family is. Code tested `nests`, `random_coefficients` and `is_standard` instead, so a model with neither
+was taken for a plain logit wherever nobody had thought of it. Modellers asked for two families that would have fallen through those tests.
+
+## The interface
+
+A family has two independent parts: how utilities become probabilities, and how coefficients vary between residents. `ModelFamily`
+holds the first and any classes, and `Model.mixing` names the second. The cross-nested logit then took one module of 120 lines and one line in the
+parser. Its allocations have the kind of a nest's parameter, so the search holds them at first, as it must: they have no effect at equal utilities.
+
+| Option for classes | Outcome |
+|---|---|
+| One coefficient for each class, all in the utilities | Not built. Every reader of a utility would silently add the classes up |
+| A loop over classes in the interpreter | Not built. Its results must be linear in sums over trips, and it is slower than the tuned kernel |
+| An affine map to one ordinary model for each class, mixed outside the evaluator | **Kept.** It is 45 lines on a node, and serves nests too. The same map gives the relabelings, by least squares |
+
+Classes with continuous distributions are refused: the retained draw removes the bias of one integral's score, not that of a ratio of two.
+
+## The private search
+
+At the null model all classes are equal. A membership's coefficient then has no effect, and a class's own has half of its usual one. So
+the scaling runs on the class model, with each coefficient tied across the classes. A membership's ladder also gives one class a coefficient of
+-1,000,000, which leaves the probability of the others as the diary's likelihood. After a search with equal classes, one query scores 31
+random splits, and the ordinary search climbs from the best few.
+
+The mean share of a class depends on residents' attributes, so it needs a release. The estimation spends what is left of the budget, so
+the shares and their derivatives are measured before it, and corrected linearly.
+
+## A wrong answer that the first version gave
+
+Three classes, fitted to 20,000 diaries from two, converged in 8 of 8 private fits. Two of the classes were nearly equal, and their
+membership constants had standard errors of 0.04 to 0.13, although any division of that class has the same likelihood. Noise in the Hessian
+had hidden the ridge. Wald's statistic for the difference of the two classes was 3, 12, 15 and 31 on 3 degrees of freedom in four of those fits, against about 2,000
+or more for real pairs. So the usual test would have passed some. The likelihood follows the square of the difference, and testing that square quarters the
+statistic. Both estimators now withhold those intervals at the 0.1% level. `pooled` had given a class of 0.3% an interval on diaries without classes.
+
+## Checks
+
+On Swissmetro, `pooled` gives Biogeme's published log-likelihoods, -5214.049 and -5208.498, and every estimate to its printed digits.
+Biogeme's panel examples mix classes with normal coefficients, so a panel is checked only against the independent likelihood.
+
+At epsilon 2 with 20,000 residents, four private fits of each hard case were compared with `pooled` on the same diaries:
+
+| Case | Converged | Largest difference, in private standard errors |
+|---|---|---|
+| Two classes fitted to three, which has several maxima | 4 | 1.3 |
+| Weights that follow the membership's attribute | 4 | 1.7 |
+| 100 trips a resident (10,000 residents) | 4 | 1.0 |
+| 2 trips a resident | 4 | 2.6 |
+| A class of 5% | 1 | 1.0; the others report it as unidentified |
+| Classes, or cross-nests, that the diaries lack | 0 and 0 | Reported as unidentified |
+
+## `pooled` keeps its own integration
+
+Mode finding and importance sampling exist in the tuned kernel, the general evaluator and `pooled`. The last could use the general evaluator, as it
+does for nests. That took 3.6 s against 2.7 s of CPU time for 1,000 `town` residents, but **51 s against 9.5 s** for 300 of `metro`'s, because its Hessian
+takes a candidate for each pair of parameters. The tuned kernel's analytic Hessian is fast enough, but float32 cannot support
+the rank tests at 1e-12 that find unidentified parameters. So the copy stays.
