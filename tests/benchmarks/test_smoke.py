@@ -1,0 +1,45 @@
+"""Every benchmark runs to its end at a small size, so that none decays between two measurements."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+ONE_SEED = "--seeds 1 --processes 1"
+ARGUMENTS = {
+    "accuracy.absence": "--residents 4000 --nodes 8 --seeds 1 --task table --epsilon 4",
+    "accuracy.analyses": f"--residents 2000 --epsilon 8 {ONE_SEED} one_trip",
+    "accuracy.comparison_calibration": "--seeds 2 --processes 1",
+    "accuracy.drift": "--steps 3",
+    "accuracy.families": f"--residents 2000 --epsilon 8 {ONE_SEED} nested",
+    "accuracy.fits": f"--iterations 8 {ONE_SEED} small",
+    "accuracy.nonlinear_models": f"--residents 2000 {ONE_SEED}",
+    "accuracy.random_models": ONE_SEED,
+    "accuracy.slow_node_cutoff": "--seeds 2 --processes 1",
+    "cluster.link_costs": "--links 2",
+    "cluster.production_slice": "--preset town --hosts 1 --epsilon 30",
+    "cluster.resident_histories": "--nodes 4",
+    "compute.generic_evaluator": "--repeats 1",
+    "compute.import_diaries": "--trips 3000 --presets town --phone-trips 3000 --repeats 1",
+    "compute.kernel": "--repeats 1",
+    "compute.node_fit": "--case small --residents 30 --runs 1",
+    "timing.design": "",
+    "timing.evaluator": "--repeats 1",
+    "timing.padding_rules": "--queries 20",
+}
+
+
+def run_benchmark(name, *arguments):
+    command = [sys.executable, "-m", f"benchmarks.{name}", *arguments]
+    environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+    result = subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr[-3000:]
+    return result.stdout
+
+
+@pytest.mark.parametrize("name", ARGUMENTS)
+def test_benchmark_prints_a_figure_at_a_small_size(name):
+    assert any(map(str.isdigit, run_benchmark(name, *ARGUMENTS[name].split())))
