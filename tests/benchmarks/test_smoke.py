@@ -28,6 +28,7 @@ ARGUMENTS = {
     "compute.node_fit": "--case small --residents 30 --runs 1",
     "timing.design": "",
     "timing.evaluator": "--repeats 1",
+    "timing.headroom": "town --residents 30",
     "timing.padding_rules": "--queries 20",
 }
 
