@@ -60,7 +60,7 @@ class HarnessResult:
 class InProcessNodes:
     """The data nodes of a job. Rows are numbered across the nodes, in order."""
 
-    allows_replicates = False
+    allows_replicates = allows_comparison = False
     # That of the latest cohort.
     imbalance = NodeImbalance()
     # The residents whose diaries have changed during the job.
@@ -135,7 +135,14 @@ def run_job(
     if rows is None:
         rows = np.arange(nodes.resident_count)
     remaining_units = min(convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA), MAX_JOB_RHO_UNITS)
-    context = JobContext(seed, remaining_units, len(rows), NOISE_INFLATION, nodes.allows_replicates)
+    context = JobContext(
+        seed,
+        remaining_units,
+        len(rows),
+        NOISE_INFLATION,
+        nodes.allows_replicates,
+        allows_comparison=nodes.allows_comparison,
+    )
     planner = create_planner(task, context)
     steps = list(earlier_steps)
     for step in steps:

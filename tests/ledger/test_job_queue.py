@@ -60,6 +60,41 @@ def test_free_slot_goes_to_the_researcher_with_the_fewest_started_jobs(ledger):
     assert "".join(job_id[0] for job_id in list_started(ledger)) == "aaabbbcccddd"
 
 
+def submit_batch(ledger):
+    """One institution submits as many jobs as it may, under 16 researchers' names."""
+    outcomes = (ledger.submit_job(f"{x}", 1, researcher=f"r{x % 16}") for x in range(128))
+    return [each.error for each in outcomes]
+
+
+def test_one_institution_leaves_slots_and_queue_positions_to_others(ledger):
+    assert submit_batch(ledger) == [None] * 112 + [ErrorCode.TOO_MANY_JOBS] * 16
+    for name in "abc":
+        ledger.submit_job(name, rho_units=1, researcher=name, institution=name)
+    assert list_started(ledger) == [*map(str, range(14)), "a", "b"]
+    ledger.run_step("0", rho_units=1, progress=1.0)
+    assert list_started(ledger) == [*map(str, range(1, 14)), "a", "b", "c"]
+
+
+def test_free_slots_go_to_the_institution_with_the_fewest_started_jobs(ledger):
+    for number in range(30):
+        ledger.submit_job(str(number), rho_units=1, researcher=f"r{number}")
+    for number in range(3):
+        ledger.submit_job(f"a{number}", rho_units=1, researcher=f"a{number}", institution="a")
+    for job_id in "0123":
+        ledger.run_step(job_id, rho_units=1, progress=1.0)
+    assert list_started(ledger)[-4:] == ["14", "a0", "a1", "a2"]
+
+
+def test_batch_leaves_another_institution_its_queries_in_flight(ledger):
+    def count_opened_queries(job_id, **fields):
+        ledger.submit_job(job_id, rho_units=25, **fields)
+        ledger.run_step(job_id, rho_units=1)
+        return [ledger.open_query(job_id, rho_units=1).error for _ in range(17)].count(None)
+
+    assert [count_opened_queries(job_id) for job_id in "abc"] == [16, 16, 3]
+    assert count_opened_queries("d", researcher="other", institution="other") == 16
+
+
 def test_format_2_fills_every_slot_and_starts_the_oldest_job():
     ledger = Ledger(format_version=2)
     submit_backlog(ledger)
@@ -70,7 +105,8 @@ def test_format_2_fills_every_slot_and_starts_the_oldest_job():
 
 def test_seventeenth_job_queues_until_a_slot_is_free_or_idle(ledger):
     for number in range(17):
-        ledger.submit_job(str(number), rho_units=1, researcher=f"lab-{number}")
+        name = f"lab-{number}"
+        ledger.submit_job(str(number), rho_units=1, researcher=name, institution=name)
     assert list_started(ledger) == [str(number) for number in range(16)]
     ledger.commit_entry(entries.JobPaused("0", "cohort too small"))
     assert list_started(ledger) == [str(number) for number in range(1, 17)]

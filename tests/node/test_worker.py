@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from choiceledger.base.fair_queue import MAX_CREDIT_MS, FairQueue, InstitutionQueue
 from choiceledger.node.scoring.cancellation import Cancellation, JobCancelledError
-from choiceledger.node.scoring.fair_queue import FairQueue
 from choiceledger.node.worker import ScoringWorker
 from tests.cluster.harness import wait_until
 
@@ -45,6 +45,32 @@ def test_stream_of_new_jobs_does_not_starve_a_running_one():
     assert small_turn_count >= 900
 
 
+def share_time(queue, job_ids, duration_ms):
+    """A job's name starts with its institution's. Return the milliseconds that each job ran."""
+    totals = Counter()
+    for _ in range(duration_ms // 100):
+        job_id = queue.select_job(job_ids)
+        queue.record_duration(job_id, 100)
+        totals[job_id] += 100
+    return totals
+
+
+def test_idle_institution_overtakes_a_batch_and_then_gets_half():
+    queue, batch = InstitutionQueue(lambda job_id: job_id[0]), [f"b{index}" for index in range(10)]
+    share_time(queue, batch, 100_000)
+    assert share_time(queue, [*batch, "a0"], MAX_CREDIT_MS) == {"a0": MAX_CREDIT_MS}
+    totals = share_time(queue, [*batch, "a0"], 100_000)
+    assert totals.pop("a0") == pytest.approx(50_000, abs=100)
+    assert list(totals.values()) == pytest.approx([5000] * 10, abs=100)
+
+
+def test_institution_gains_no_credit_by_pauses_or_new_jobs():
+    queue, totals = InstitutionQueue(lambda job_id: job_id[0]), Counter()
+    for index in range(200):
+        totals += share_time(queue, ["b", f"a{index}"], 1000) + share_time(queue, ["b"], 100)
+    assert totals["b"] >= totals.total() / 2 - MAX_CREDIT_MS
+
+
 class Node:
     """Stands in for the core and the scorer. A task carries its own steps."""
 
@@ -62,6 +88,9 @@ class Node:
 
     def start_task(self):
         return self._unstarted.pop() if self._unstarted else None
+
+    def get_institution(self, job_id):
+        return "university"
 
     def needs_result(self, task):
         return self._latest.get(task.entry.job_id) is task

@@ -12,6 +12,7 @@ from choiceledger.estimation.budget.funding import compute_budget_deficit
 from choiceledger.estimation.budget.usable_count import check_usable_count
 from choiceledger.estimation.inference import diagnostics
 from choiceledger.estimation.inference.correlations import add_correlation_table
+from choiceledger.estimation.inference.disagreement import report_disagreement
 from choiceledger.estimation.inference.estimand import count_capped_residents, describe_estimand
 from choiceledger.estimation.inference.log_likelihoods import compute_fit_statistics
 from choiceledger.estimation.inference.population_changes import widen_estimate
@@ -108,6 +109,9 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         # Collinearity would leave most directions resolved.
         advice = diagnostics.advise_epsilon(session.context.rho_units, 1.0)
         estimate = diagnostics.create_failed_estimate(model, f"{_TOO_NOISY} ({advice})")
+    estimate = report_disagreement(
+        estimate, model, scales, inference, session.context.resident_count
+    )
     late_share = session.changed_share - inference.derivatives.changed_share
     estimate = widen_estimate(
         estimate, late_share, inference.active_fractions, session.context.resident_count

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.cohorts import compute_cohort_checksum, compute_session_checksum
-from choiceledger.ledger.entries import QueryOpened
+from choiceledger.ledger.entries import JobSubmitted, QueryOpened, decode_entry
 from choiceledger.ledger.faults import FaultKind, describe_fault
 from choiceledger.ledger.residents.history_copies import HistoryCopy
 from choiceledger.node.history_keeper import HistoryKeeper
@@ -108,6 +108,7 @@ class NodeCore:
         self._presence = presence
         # By job identifier, then by log index. Each job here has at least one.
         self._queries: dict[str, dict[int, _Query]] = {}
+        self._institutions: dict[str, str] = {}
         # The latest view, and whether the node was not yet ready for its presence tally.
         self._last_view: tuple[View, bool] | None = None
         self._heartbeat = NodeHeartbeat(b"", 0)
@@ -189,6 +190,8 @@ class NodeCore:
                     self.sync.set_active_jobs(self.active_job_ids, now_ms)
                     for job_id in self._queries.keys() - message.active_job_ids:
                         del self._queries[job_id]
+                    for job_id in self._institutions.keys() - message.active_job_ids:
+                        del self._institutions[job_id]
         self._send_heartbeat_if_changed()
         return True
 
@@ -230,6 +233,9 @@ class NodeCore:
             )
         query.task = ScoringTask(query.entry, job_payload, version.store, rows, weighting)
         return query.task
+
+    def get_institution(self, job_id: str) -> str:
+        return self._institutions.get(job_id, "")
 
     def needs_result(self, task: ScoringTask) -> bool:
         """Return False once the query is answered, superseded or deferred, or its job has ended."""
@@ -301,6 +307,10 @@ class NodeCore:
             self._send(FaultReport(FaultKind.TRANSFER, committed.index))
             self._send(_create_decline(message))
             return
+        if entry.job_id not in self._institutions:
+            submission = decode_entry(message.query.job_payload)
+            assert isinstance(submission, JobSubmitted)
+            self._institutions[entry.job_id] = submission.institution
         accepted = readiness.session.accepted_indices.setdefault(entry.job_id, AcceptedIndices())
         accepted.add_index(committed.index, committed.oldest_open_index)
         queries[committed.index] = _Query(message, entry, readiness)

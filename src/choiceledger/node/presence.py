@@ -121,6 +121,7 @@ class PresenceHistory:
         if len(rows):
             weights *= eligible_count / weights[rows].sum()
         node_weight, replicate_factor = calibration.compute_node_factors(self.absence_percent)
+        replicate_factor *= eligible_count >= calibration.min_replicate_count
         signs = 1.0 - 2 * (np.frombuffer(random_bytes, np.uint8, REPLICATE_COUNT) & 1)
         return Weighting(np.minimum(node_weight * weights, MAX_WEIGHT), replicate_factor * signs)
 

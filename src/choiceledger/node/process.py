@@ -20,6 +20,7 @@ from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import JobSubmitted
 from choiceledger.model.data.diaries import Diaries
+from choiceledger.node.agreement import AgreementMonitor
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
 from choiceledger.node.dictionary_monitor import DictionaryMonitor
 from choiceledger.node.history_file import HistoryFile
@@ -128,7 +129,10 @@ class _NodeDriver:
         except OSError as error:
             logger.error("Cannot record the trip capacity, so imports do not check it: %s", error)
         self._note_recorded_erasures()
-        scorer = Scorer(self._create_summer, sample_checked_noise, shards)
+        self._agreement = AgreementMonitor()
+        scorer = Scorer(
+            self._create_summer, sample_checked_noise, shards, self._agreement.record_sum
+        )
         self.worker = ScoringWorker(
             self._core, scorer, self._padding_context.cancellation, self._list_import_counters
         )
@@ -136,6 +140,7 @@ class _NodeDriver:
     def tick(self) -> None:
         now_ms = read_monotonic_ms()
         self._core.tick(now_ms)
+        self._agreement.report_ended_jobs(self._core.active_job_ids)
         self._history_file.start_write(self._core.histories, now_ms)
         if self._link and self._core.should_change_relay:
             logger.warning(

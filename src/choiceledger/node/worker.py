@@ -10,11 +10,11 @@ from typing import NamedTuple, NoReturn, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.base.fair_queue import InstitutionQueue
 from choiceledger.base.runtime import read_monotonic_ms
 from choiceledger.ledger.faults import FaultKind
 from choiceledger.node.core import NodeCore
 from choiceledger.node.scoring.cancellation import Cancellation, JobCancelledError
-from choiceledger.node.scoring.fair_queue import FairQueue
 from choiceledger.node.scoring.known_answers import KnownAnswerError
 from choiceledger.node.scoring.memory import MemoryLimitError
 from choiceledger.node.scoring.scorer import Scorer, ScoringTask
@@ -54,7 +54,7 @@ class ScoringWorker:
         self._core = core
         self._scorer = scorer
         self._executor = ThreadPoolExecutor(1)
-        self._queue = FairQueue()
+        self._queue = InstitutionQueue(core.get_institution)
         self._computations: dict[str, _Computation] = {}
         self._anticipation_ends_ms: dict[str, float] = {}
         # The job and duration of the latest step, and the duration of the latest of another job.

@@ -21,6 +21,8 @@ from choiceledger.queries.radial_code import FloatArray
 REPLICATE_COUNT = 16
 # Of an analysis's block, or of a fit's budget. The rest gets 2.6% more noise.
 REPLICATE_SHARE = 0.05
+# Of a fit's budget in a small consortium, where they only compare its large nodes.
+COMPARISON_SHARE = 0.02
 # The replicates' clip bound, over the residents' root-mean-square norm.
 REPLICATE_BOUND_RATIO = 1.5
 REPLICATE_KNOT_RATIO = 3.0
@@ -69,12 +71,16 @@ class Replicates:
         noise: per layer, the standard deviation of the noise in each value.
         part_count: the number of queries among which the values were divided. Each has its own
             signs, which hide the correlation between the parts.
+        sampling_fraction: the part of the variance between residents that sampling adds to theirs.
+        is_comparison: whether they cover too few nodes to show how absent ones differ.
     """
 
     layers: FloatArray
     noise: FloatArray
     knots: FloatArray
     part_count: int = 1
+    sampling_fraction: float = 0.0
+    is_comparison: bool = False
 
     def sum_layers(self, rms_norm: float) -> tuple[FloatArray, float]:
         """Return the replicates and their noise, at a knot that clips few residents."""
@@ -137,7 +143,7 @@ class NodeAbsence:
         resident_variances = np.diag(resident_covariance)
         values, noise, part_count = np.zeros((0, len(transform))), 1.0, 1
         products = resident_covariance
-        if self.replicates:
+        if self.replicates and not self.replicates.is_comparison:
             values, noise = self.replicates.sum_layers(np.inf)
             values, part_count = values @ transform.T, self.replicates.part_count
             products = values.T @ values

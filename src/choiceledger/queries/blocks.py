@@ -14,6 +14,7 @@ import numpy as np
 from choiceledger.privacy.clipping import FactoredVectors, ResidentVectors, clear_values
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.absence import (
+    COMPARISON_SHARE,
     REPLICATE_COUNT,
     REPLICATE_KNOT_RATIO,
     REPLICATE_SHARE,
@@ -37,6 +38,7 @@ class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         replicate_share: the part of cost that measures the variance between nodes.
         replicate_knot: the first knot of the replicates, or 0 if the block needs none.
         replicate_layer_count: each further layer allows for a norm that is 3 times larger.
+        is_comparison: as in `Replicates`.
     """
 
     name: str
@@ -49,6 +51,7 @@ class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     replicate_share: float = 0.0
     replicate_knot: float = 0.0
     replicate_layer_count: int = 1
+    is_comparison: bool = False
 
     @property
     def word_count(self) -> int:
@@ -119,6 +122,17 @@ def add_replicates(
         if block.replicate_knot and added_count <= spare_count:
             result[index], spare_count = replicated, spare_count - added_count
     return tuple(result)
+
+
+def add_fit_replicates(score: Block, context: JobContext) -> Block:
+    """Give replicates to a fit's score, whose cost is a fraction of the whole budget."""
+    if context.allows_replicates:
+        share = REPLICATE_SHARE / max(score.cost, 2 * REPLICATE_SHARE)
+        return add_replicates([score], context, share)[0]
+    context = replace(context, allows_replicates=context.allows_comparison)
+    share = COMPARISON_SHARE / max(score.cost, 2 * COMPARISON_SHARE)
+    [block] = add_replicates([score], context, share)
+    return msgspec.structs.replace(block, is_comparison=bool(block.replicate_share))
 
 
 def split_replicates(block: Block, count: int) -> tuple[Block, Block]:
@@ -218,6 +232,8 @@ def _decode_absence(
             factors[:, None, None] * sums.reshape(-1, REPLICATE_COUNT, block.size),
             factors * result.noise_stddev,
             block.replicate_knot * block.replicate_code.knots,
+            sampling_fraction=1 / (result.cohort_size * imbalance.replicate_scale**2),
+            is_comparison=block.is_comparison,
         )
     # node_scale is about the L2 norm of the absent nodes' shares, and missing_share their sum.
     missing_share = result.missing_count / result.eligible_count

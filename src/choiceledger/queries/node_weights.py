@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import NodeImbalance
 
@@ -24,6 +25,8 @@ _MIN_ABSENCE_PROBABILITY = 0.0025
 _OUTAGE_DEVIANCE = 3.0**2
 # Intervals already cover a number of offline residents within this many standard deviations.
 _CHANCE_DEVIATION_COUNT = 2
+# The margin is for those who are offline.
+_MIN_COMPARED_COUNT = round(1.1 * MINIMUM_RESIDENT_COUNT)
 
 
 class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
@@ -33,12 +36,14 @@ class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
         present_share: the share of the eligible residents who are on present nodes.
         intercept, slope: give a node's excess from its odds of being absent.
         replicate_excess: a node with a smaller excess has a smaller part in the replicates.
+        min_replicate_count: a node with fewer eligible residents has none.
     """
 
     present_share: float = 1.0
     intercept: float = 0.0
     slope: float = 0.0
     replicate_excess: float = 0.0
+    min_replicate_count: int = 0
 
     def compute_node_factors(self, absence_percent: int) -> tuple[float, float]:
         """Return a node's weight, and the factor of its weighted sum in a replicate.
@@ -51,6 +56,21 @@ class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
         # The nodes that stand for the absent ones also show how much those vary.
         ratio = excess / self.replicate_excess if self.replicate_excess else 1
         return weight, math.sqrt(min(max(0, ratio), 1)) / weight
+
+
+def choose_min_replicate_count(resident_counts: NDArray[np.intp]) -> int:
+    """Return the smallest node that a small consortium's replicates may cover, or 0 for none.
+
+    Among few nodes, precise replicates would show each one's noised sum, and with the total that of
+    all the others together. So each of those must be over the minimum of residents.
+    """
+    counts = np.sort(resident_counts[resident_counts > 0])
+    smaller_totals = np.cumulative_sum(counts, include_initial=True)[
+        np.searchsorted(counts, counts)
+    ]
+    is_allowed = (smaller_totals == 0) | (smaller_totals >= _MIN_COMPARED_COUNT)
+    allowed = counts[is_allowed & (counts >= _MIN_COMPARED_COUNT)]
+    return int(allowed[0]) if len(allowed) and len(counts) > 1 else 0
 
 
 def calibrate_weights(
@@ -76,8 +96,8 @@ def calibrate_weights(
     intercept = mean_excess - slope * mean_odds
     excess = np.maximum(intercept + slope * odds, 0)
     replicate_excess = np.average(excess, weights=counts * excess)
-    values = 1 / (1 + mean_excess), intercept, slope, replicate_excess
-    return WeightCalibration(*map(float, values))
+    present_share = float(1 / (1 + mean_excess))
+    return WeightCalibration(present_share, float(intercept), float(slope), float(replicate_excess))
 
 
 def measure_imbalance(
@@ -99,6 +119,7 @@ def measure_imbalance(
     levels, level_indices = np.unique(percents, return_inverse=True)
     factors = np.array([calibration.compute_node_factors(int(each)) for each in levels])
     weights, replicate_factors = factors[level_indices].T
+    replicate_factors *= resident_counts >= calibration.min_replicate_count
     shares = resident_counts / max(resident_counts.sum(), 1)
     answered_counts = resident_counts * has_answered
     weighted_shares = weights * answered_counts / max(answered_counts.sum(), 1)

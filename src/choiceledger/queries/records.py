@@ -203,6 +203,7 @@ class JobContext:
             charge requires. It exceeds 1 because the noise of colluding nodes does not count.
         allows_replicates: whether there are enough nodes that replicates expose no small group.
         base_changed_count: `StepResult.changed_count` as of the start, if there is a base job.
+        allows_comparison: whether, failing that, a fit's replicates can cover some large nodes.
     """
 
     seed: int
@@ -211,6 +212,7 @@ class JobContext:
     noise_inflation: float
     allows_replicates: bool = False
     base_changed_count: int = 0
+    allows_comparison: bool = False
 
 
 _Scale = Annotated[float, msgspec.Meta(ge=0, le=10)]

@@ -39,6 +39,9 @@ _DEFINITIONS = {
     "uncapped_difference": _Definition(
         "the measured change in that parameter if the extreme residents were not capped"
     ),
+    "node_disagreement": _Definition(
+        "the standard deviation of that parameter between data nodes, beyond sampling", lower=0
+    ),
     "capped_resident_count": _Definition(
         "the number of extreme residents whose influence on the estimates is capped"
     ),
@@ -69,7 +72,8 @@ def create_fit_tables(job: JobStatus) -> list[Table]:
     rows, notes = [("Statistic", "Value", "Noise")], [_NOISE_NOTE]
     tabulated_names = {row.name for table in job.tables for row in table.rows}
     for name, statistic in job.statistics.items():
-        if name in tabulated_names:
+        is_hidden = name.startswith("node_disagreement.") and not is_resolved(name, job)
+        if name in tabulated_names or is_hidden:
             continue
         meaning, lower, upper = _DEFINITIONS.get(name.partition(".")[0], _UNBOUNDED)
         value, noise = min(max(statistic.value, lower), upper), statistic.noise

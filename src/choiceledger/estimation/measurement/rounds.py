@@ -44,10 +44,9 @@ from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.absence import (
     REPLICATE_BOUND_RATIO,
-    REPLICATE_SHARE,
     compute_outage_ratios,
 )
-from choiceledger.queries.blocks import Block, Release, add_replicates, split_replicates
+from choiceledger.queries.blocks import Block, Release, add_fit_replicates, split_replicates
 from choiceledger.queries.intervals import replace_intervals
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
@@ -250,8 +249,7 @@ def _run_round(
     score = create_score_block(score.size, score.cost, scales.active_fraction)
     rms_norm = math.sqrt(score.size / scales.active_fraction)
     score = score.add_weights(schedule.is_last_round * REPLICATE_BOUND_RATIO * rms_norm)
-    share = REPLICATE_SHARE / max(score.cost, 2 * REPLICATE_SHARE)
-    [score] = add_replicates([score], session.context, share)
+    score = add_fit_replicates(score, session.context)
     first_score, later_score = split_replicates(score, len(repeat_counts))
     draw_count = session.precision.draw_count if allocation.hessian else MIN_DRAW_COUNT
     for index, count in enumerate(repeat_counts):

@@ -43,6 +43,7 @@ from choiceledger.ledger.residents.consent import ConsentTable, DataUse
 from choiceledger.ledger.residents.funding import Balances, CohortForecast, Funding
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
+from choiceledger.queries.node_weights import choose_min_replicate_count
 from choiceledger.queries.records import JobContext, StoredTask
 
 # A seal may follow the job's timeout by this much: the time to collect and commit the replies.
@@ -57,10 +58,14 @@ TOO_FEW_RESIDENTS_REASON = (
 )
 
 _ABANDONED_QUERY_WINDOW_MS = ABANDONED_QUERY_BURST_COUNT * ABANDONED_QUERY_INTERVAL_MS
-# Over all jobs, the queries in flight behind a job's oldest. Each holds a byte per resident.
+# The queries in flight behind their jobs' oldest. Each holds a byte per resident. From format 5,
+# the institutions that have started jobs divide this number equally.
 _MAX_LATER_QUERY_COUNT = 32
 # The other slots are kept for researchers who have no started job. See journal/job-rules.md.
 _SHARED_SLOT_COUNT = 12
+# From format 5, the other slots and queue positions are kept for institutions that have none.
+_INSTITUTION_SLOT_COUNT = 14
+_INSTITUTION_ACTIVE_JOB_COUNT = 112
 
 # Queued jobs share the balances of their competitors for as long as no reservation changes.
 _BalanceCache = dict[tuple[Job, ...], Balances]
@@ -136,8 +141,12 @@ class JobTable:
         """Return how many queries job may have in flight: one, unless its last was sealed."""
         if not (job.rules.overlaps_queries and job.is_last_query_sealed):
             return 1
-        later_count = sum(len(each.queries[1:]) for each in self.list_competitors(job))
-        return min(self.limits.queries_in_flight, 1 + _MAX_LATER_QUERY_COUNT - later_count)
+        competitors, max_count = self.list_competitors(job), _MAX_LATER_QUERY_COUNT
+        if job.format_version >= 5:
+            max_count //= len({each.submission.institution for each in (job, *competitors)})
+            competitors = _select_own_institution(job.submission, competitors)
+        later_count = sum(len(each.queries[1:]) for each in competitors)
+        return min(self.limits.queries_in_flight, 1 + max(max_count - later_count, 0))
 
     def list_summaries(self) -> list[JobSummary]:
         """Return every job, oldest first."""
@@ -255,6 +264,14 @@ class JobTable:
         )
         rules = get_format_rules(format_version)
         self._require_limits(entry, rules)
+        require(
+            format_version < 5
+            or len(self.active) < _INSTITUTION_ACTIVE_JOB_COUNT
+            or not _select_own_institution(entry, list(self.active.values())),
+            ErrorCode.TOO_MANY_JOBS,
+            f"{len(self.active)} jobs are active, and the rest of the queue is kept for "
+            "institutions that have none; wait for a job or cancel it",
+        )
         use = DataUse.from_submission(entry)
         limit, _ = self.quotas.compute_limits(entry.institution, self.active.values())
         minimum_charge = self.limits.minimum_charge_rho_units * rules.has_job_limits
@@ -490,15 +507,13 @@ class JobTable:
             self.require_minimum_charge(entry.rho_units, entry.delta)
 
     def _list_queued_jobs(self) -> list[Job]:
-        """Order jobs by their researcher's started and earlier queued jobs, and then by age."""
-        jobs = self.active.values()
-        counts = Counter(job.submission.researcher for job in jobs if not job.is_queued)
-        ranks = {}
-        for job in jobs:
-            if job.is_queued:
-                ranks[job] = counts[job.submission.researcher] if job.rules.shares_job_slots else 0
-                counts[job.submission.researcher] += 1
-        return sorted(ranks, key=ranks.__getitem__)
+        """Institutions take turns, and within each its researchers do. Older jobs come first."""
+        started = [job for job in self.active.values() if not job.is_queued]
+        queue = [job for job in self.active.values() if job.is_queued]
+        ranks = _rank_jobs(queue, started, "researcher")
+        queue.sort(key=lambda job: ranks[job] * job.rules.shares_job_slots)
+        ranks = _rank_jobs(queue, started, "institution")
+        return sorted(queue, key=lambda job: ranks[job] * (job.format_version >= 5))
 
     def _start_queued_jobs(self, time_ms: int) -> None:
         """Start each queued job that has room.
@@ -527,6 +542,12 @@ class JobTable:
             return f"the consortium runs {MAX_STARTED_JOB_COUNT} jobs at a time"
         if job.rules.shares_job_slots and own_count and len(kept_jobs) >= _SHARED_SLOT_COUNT:
             return "the remaining slots are kept for researchers who have no started job"
+        if (
+            job.format_version >= 5
+            and len(kept_jobs) >= _INSTITUTION_SLOT_COUNT
+            and _select_own_institution(submission, kept_jobs)
+        ):
+            return "the remaining slots are kept for institutions that have no started job"
         cost = max(job.reserved_rho_units, job.minimum_charge_rho_units)
         final_limit, limit = self.quotas.compute_limits(submission.institution, kept_jobs)
         if cost > final_limit:
@@ -571,10 +592,10 @@ class JobTable:
         _, funded = self.funding.reserve_allowances(
             job, time_ms, competitors, job.reserved_rho_units
         )
-        job.is_small_consortium = is_small_consortium(
-            self.funding.count_eligible_by_node(job),
-            self._registry.count_expected_nodes(job.excluded_nodes),
-        )
+        counts = self.funding.count_eligible_by_node(job)
+        node_count = self._registry.count_expected_nodes(job.excluded_nodes)
+        job.is_small_consortium = is_small_consortium(counts, node_count)
+        may_compare = job.is_small_consortium and job.format_version >= 5
         if is_first_start:
             self.budgets.limit_cap(job, competitors)
             job.context = replace(
@@ -582,6 +603,7 @@ class JobTable:
                 rho_units=job.remaining_rho_units,
                 allows_replicates=not job.is_small_consortium,
                 base_changed_count=self.count_inherited_changes(job, funded),
+                allows_comparison=may_compare and choose_min_replicate_count(counts) > 0,
             )
 
     def _release_job(self, job: Job) -> None:
@@ -632,6 +654,19 @@ def _identify_request(entry: entries.JobSubmitted) -> tuple[object, ...]:
 
 def _count_own_jobs(entry: entries.JobSubmitted, jobs: list[Job]) -> int:
     return sum(job.submission.researcher == entry.researcher for job in jobs)
+
+
+def _select_own_institution(entry: entries.JobSubmitted, jobs: list[Job]) -> list[Job]:
+    return [job for job in jobs if job.submission.institution == entry.institution]
+
+
+def _rank_jobs(queue: list[Job], started: list[Job], field_name: str) -> dict[Job, int]:
+    """For each job of queue, count the started and earlier jobs that have its field_name."""
+    counts, ranks = Counter(getattr(job.submission, field_name) for job in started), {}
+    for job in queue:
+        ranks[job] = counts[owner := getattr(job.submission, field_name)]
+        counts[owner] += 1
+    return ranks
 
 
 def _create_context(entry: entries.JobSubmitted, forecast: CohortForecast) -> JobContext:

@@ -150,8 +150,10 @@ class Scorer:
         create_summer: SliceSummerFactory,
         sample_noise: NoiseSampler,
         shards: SliceSource | None = None,
+        record_sum: Callable[[ScoringTask, NDArray[np.int64]], None] = lambda _task, _words: None,
     ) -> None:
-        self._sample_noise = sample_noise
+        """record_sum is given each sum before its noise, which must not leave the node."""
+        self._sample_noise, self._record_sum = sample_noise, record_sum
         self._source = shards or JobSummers(create_summer)
 
     def compute_noised_sum(self, task: ScoringTask) -> Iterator[NDArray[np.int64] | None]:
@@ -165,6 +167,7 @@ class Scorer:
         for slice_sum in self._source.sum_slices(task):
             total += slice_sum
             yield None
+        self._record_sum(task, total[:-1])
         yield total + self._sample_noise(scale, plan.word_count)
 
     def discard_jobs(

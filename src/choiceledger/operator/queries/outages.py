@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from choiceledger.ledger import entries
@@ -21,6 +22,7 @@ from choiceledger.operator.queries.node_directory import NodeDirectory
 from choiceledger.queries.node_weights import (
     WeightCalibration,
     calibrate_weights,
+    choose_min_replicate_count,
     has_improbable_absence,
     measure_imbalance,
 )
@@ -218,10 +220,15 @@ class OutageGate:
         """Return the weights by which the nodes that will probably answer stand for the others."""
         is_present = self.find_awaited_nodes(job)
         is_present[silent_indices] = False
-        if is_present.all():
-            return WeightCalibration()
-        counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
-        return calibrate_weights(counts, percents, is_present)
+        calibration = WeightCalibration()
+        if not is_present.all():
+            counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
+            calibration = calibrate_weights(counts, percents, is_present)
+        if job.context.allows_comparison:
+            counts = self._get_eligible_counts(job)
+            count = choose_min_replicate_count(counts * is_present) or int(counts.sum()) + 1
+            calibration = replace(calibration, min_replicate_count=count)
+        return calibration
 
     def compute_imbalance(
         self,

@@ -1,7 +1,7 @@
 """Keeps each active job's planner, which lives in the planner worker, in step with the ledger.
 
 Followers do this too, so a new leader can propose the next query without replaying the job.
-A job has one request at the worker at a time, so jobs take turns and the queue is bounded.
+The worker has one request at a time, so institutions share it as they share the nodes.
 """
 
 import math
@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from choiceledger.base.fair_queue import InstitutionQueue
 from choiceledger.ledger.entries import FORMAT_VERSION, QueryOpened, StepCommitted, decode_entry
 from choiceledger.ledger.jobs.query_table import decide_job_step
 from choiceledger.ledger.jobs.records import Job, Query, Seal, Step
@@ -58,12 +59,18 @@ class PlannerCache:
         self._ledger, self._report_fault = ledger, report_fault
         self._worker = WorkerClient(link)
         self._progress: dict[str, _Progress] = {}
+        # By job, the requests that have yet to be sent.
+        self._requests: dict[str, PlanRequest] = {}
+        self._queue = InstitutionQueue(self._get_institution)
+        self._sent_key: PlanKey | None = None
+        self._sent_ms = 0.0
 
     def tick(self) -> None:
         self._worker.tick()
         active_jobs = self._ledger.state.jobs.active
         for job_id in [each for each in self._progress if each not in active_jobs]:
             del self._progress[job_id]
+            self._requests.pop(job_id, None)
             self._worker.send_message(JobEnded(job_id))
         if self._ledger.state.applied_index >= self._ledger.replica.commit_index:
             for job in active_jobs.values():
@@ -72,8 +79,15 @@ class PlannerCache:
 
     def handle_result(self, result: PlanResult) -> None:
         self._worker.record_result(result)
+        self._store_result(result)
+        if result.key == self._sent_key:
+            self._queue.record_duration(result.key.job_id, self._ledger.now_ms - self._sent_ms)
+            self._sent_key = None
+            self._send_next_request()
+
+    def _store_result(self, result: PlanResult) -> None:
         progress = self._progress.get(result.key.job_id)
-        if progress and progress.key == result.key:
+        if progress and progress.key == result.key and result.key.job_id not in self._requests:
             progress.result = result
             if result.is_corrupt:
                 self._report_fault(progress.last_query_index)
@@ -84,7 +98,7 @@ class PlannerCache:
 
     def reset_worker(self) -> None:
         self._worker.discard_requests()
-        self._progress.clear()
+        self._progress, self._requests, self._sent_key = {}, {}, None
 
     def propose_query(self, job: Job) -> QueryPlan | None:
         """Return the plan that follows the job's queries in flight, or None until it is known.
@@ -178,8 +192,19 @@ class PlannerCache:
     ) -> None:
         progress = self._progress[job.job_id]
         key = PlanKey(job.job_id, step_hash, job.remaining_rho_units)
-        self._worker.send_request(PlanRequest(key, progress.key.step_hash, update, checksum))
+        self._requests[job.job_id] = PlanRequest(key, progress.key.step_hash, update, checksum)
         progress.key, progress.result = key, None
+        self._send_next_request()
+
+    def _send_next_request(self) -> None:
+        if self._requests and self._sent_key is None:
+            request = self._requests.pop(self._queue.select_job(self._requests))
+            self._sent_key, self._sent_ms = request.key, self._ledger.now_ms
+            self._worker.send_request(request)
+
+    def _get_institution(self, job_id: str) -> str:
+        job = self._ledger.state.jobs.active.get(job_id)
+        return job.submission.institution if job else ""
 
 
 def _is_consistent(progress: _Progress, job: Job) -> bool:
