@@ -75,6 +75,16 @@ class FaultyCluster:
             assert process, f"{name} exited by itself"
             os.kill(process.pid, signal_number)
 
+    @contextlib.contextmanager
+    def impair_process(self, name: str, fault_name: str) -> Iterator[None]:
+        """The cluster's workspace needs `enable_gray_faults`."""
+        path = self._workspace.directory / f"{fault_name}.{self._find_process(name).pid}"
+        path.touch()
+        try:
+            yield
+        finally:
+            path.unlink()
+
     def signal_children(self, signal_number: int, names: Sequence[str], kind: str = "") -> int:
         """Signal the children of the operators among names, and return how many were of kind."""
         child_count = 0
@@ -155,6 +165,13 @@ class FaultyCluster:
                         if str(descriptor.readlink()) in targets:
                             return name
         return None
+
+
+def enable_gray_faults(workspace: Workspace) -> None:
+    """Patch the processes that workspace starts from now on. That slows down each start."""
+    paths = str(Path(__file__).with_name("gray_faults")), workspace.environment.get("PYTHONPATH")
+    workspace.environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+    workspace.environment["FAULT_DIRECTORY"] = str(workspace.directory)
 
 
 @contextlib.contextmanager

@@ -17,8 +17,8 @@ from typing import TextIO
 from choiceledger.simulation.local.workspace import open_workspace
 from tests.cluster.harness import run_command
 from tests.cluster.population import write_small_population
-from tests.history.cluster import FaultyCluster, open_cluster
-from tests.history.faults import FAULTS, Scenario
+from tests.history.cluster import FaultyCluster, enable_gray_faults, open_cluster
+from tests.history.faults import FAULTS, GRAY_FAULT_NAMES, Scenario
 from tests.history.recorder import READ_COUNTER_NAME
 
 # Preset -> (offline fraction, the recorder's options). With nobody offline, the checker requires
@@ -48,6 +48,8 @@ def run_faults(
     offline_fraction, options = PRESETS[preset]
     with open_workspace() as workspace:
         population = _write_population(preset, workspace.directory / "population")
+        if set(fault_names) & set(GRAY_FAULT_NAMES):
+            enable_gray_faults(workspace)
         with (
             open_cluster(workspace, population, operator_count, offline_fraction) as cluster,
             (output_directory / "faults.jsonl").open("w", buffering=1) as log,
@@ -101,6 +103,7 @@ def _inject_faults(
         time.sleep(generator.uniform(0, fault_seconds / 4))  # Any phase of a query may be hit.
         record = {"name": name, "leader": scenario.leader, "term": scenario.term, "error": None}
         record |= {"start": time.time(), "hold_intervals": scenario.hold_intervals}
+        record["delays_seconds"] = scenario.delays_seconds
         read_count = scenario.count_sent_reads()
         try:
             FAULTS[name](scenario)

@@ -28,6 +28,8 @@ class Scenario:
         self.duration_seconds = duration_seconds
         self._read_counter_path = read_counter_path
         self.hold_intervals: list[tuple[float, float]] = []
+        # From the start of a gray fault to what it must cause.
+        self.delays_seconds: dict[str, float] = {}
         status = wait_until(self._find_healthy_leader)
         self.leader, self.term = status["name"], status["term"]
         followers = [name for name in cluster.operators if name != self.leader]
@@ -84,6 +86,30 @@ class Scenario:
         self.cluster.proxies.set_partition(*sides)
         self.hold_fault(serving_operator)
         self.cluster.proxies.set_partition()
+
+    def impair_temporarily(self, name: str, fault_name: str, problem_code: str) -> None:
+        """The status must name the cause. An impaired leader must hand over for good."""
+        cluster, operator, start_time = self.cluster, self.followers[0], time.monotonic()
+
+        def wait_for_status(event_name: str, predicate: Callable[[dict], object]) -> dict:
+            def read_matching_status() -> dict | None:
+                status = cluster.read_document(operator, "/v1/status")
+                return status if status and predicate(status) else None
+
+            status = wait_until(read_matching_status)
+            self.delays_seconds[event_name] = round(time.monotonic() - start_time, 2)
+            return status
+
+        with cluster.impair_process(name, fault_name):
+            if name == self.leader:
+                wait_for_status("handover", lambda each: each["leader_name"] not in (None, name))
+            wait_for_status(
+                "status",
+                lambda each: problem_code in (x["code"] for x in each["health"]["problems"]),
+            )
+            self.hold_fault(operator)
+            status = wait_for_status("end", lambda each: each["leader_name"])
+            assert status["leader_name"] != name, f"{name} leads again"
 
     def sample_nodes(self) -> list[str]:
         return self.generator.sample(self.cluster.nodes, max(1, len(self.cluster.nodes) // 10))
@@ -193,6 +219,31 @@ def pause_region(scenario: Scenario) -> None:
     scenario.wait_for_nodes(len(cluster.nodes) - len(names))
     scenario.hold_fault(None)
     cluster.send_signal(signal.SIGCONT, *names)
+
+
+GRAY_FAULT_NAMES = "hang_node", "slow_down_node", "hide_relays_from_leader", "slow_down_leader_disk"
+
+
+@register_fault
+def hang_node(scenario: Scenario) -> None:
+    scenario.impair_temporarily(scenario.sample_nodes()[0], "hang", "nodes_overdue")
+
+
+@register_fault
+def slow_down_node(scenario: Scenario) -> None:
+    """It is 50 times slower, which makes it overdue only if its peers take long enough."""
+    with scenario.cluster.impair_process(scenario.sample_nodes()[0], "slow"):
+        scenario.hold_fault(scenario.leader)
+
+
+@register_fault
+def hide_relays_from_leader(scenario: Scenario) -> None:
+    scenario.impair_temporarily(scenario.leader, "no_relays", "operator_missing_relays")
+
+
+@register_fault
+def slow_down_leader_disk(scenario: Scenario) -> None:
+    scenario.impair_temporarily(scenario.leader, "slow_writes", "operator_slow_writes")
 
 
 @register_fault

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from tests.history.checker import check_history
 from tests.history.driver import run_faults
+from tests.history.faults import GRAY_FAULT_NAMES
 from tests.history.history import History
 
 # The recorder's rates for the least duration of a fault. A fault waits only for the reads of jobs,
@@ -43,6 +44,15 @@ def test_promises_hold_under_faults(tmp_path):
                 assert read_count >= minimum_count, (fault["name"], kind)
     for kind, minimum_count in MIN_READS_PER_FAULT.items():
         assert len(history.select_successes(kind)) >= minimum_count, kind
+
+
+def test_promises_hold_under_gray_faults(tmp_path):
+    directory, names = tmp_path / "history", GRAY_FAULT_NAMES
+    run_faults(directory, names, preset="small", operator_count=3, fault_seconds=4, seed=0)
+    history = History.load(directory)
+    violations, _ = check_history(history)
+    assert not {code: messages[0] for code, messages in violations.items()}
+    assert len(history.faults) == len(names)
 
 
 def test_documented_tests_and_checks_exist():
