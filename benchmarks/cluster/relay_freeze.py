@@ -29,7 +29,7 @@ def start_cluster(workspace, node_count):
     sizes = "--residents", 20 * node_count, "--node-count", node_count, "--largest-node-ratio", 1
     time_command(workspace, "synth", "--preset", "town", "--output", population, *sizes)
     with (
-        mock.patch.object(cluster_module, "_NODES_PER_RELAY", node_count // RELAY_COUNT),
+        mock.patch.object(cluster_module, "_NODES_PER_RELAY", max(node_count // RELAY_COUNT, 1)),
         mock.patch.dict("os.environ", workspace.environment),
     ):
         arguments = ["up", str(directory), "--population", str(population), "--links", "community"]

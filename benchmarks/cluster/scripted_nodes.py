@@ -26,6 +26,7 @@ from choiceledger.dictionary.files import format_dictionary
 from choiceledger.model.specification import parse_model
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore
 from choiceledger.node.store.diary_store import StoredResident
+from choiceledger.node.store.store_file import Holdings
 from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.protocol.messages import RelayToNode, encode_message
@@ -59,7 +60,14 @@ class ScriptedNode:
     def __init__(self, credentials, residents, generator):
         name = credentials.identity.name
         store = SimpleNamespace(
-            import_counter=1, lineage=((1, 1),), column_names=COLUMN_NAMES, residents=residents
+            import_counter=1,
+            diary_counter=1,
+            lineage=((1, 1),),
+            column_names=COLUMN_NAMES,
+            residents=residents,
+            incomplete_rows=(),
+            holdings=Holdings([0] * len(residents)),
+            trip_counts=[1] * len(residents),
         )
         presence = PresenceModel(0.03).sample_presence
         self.core = NodeCore(name, credentials, store, None, self.send, os.urandom, presence)
