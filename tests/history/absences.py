@@ -55,11 +55,20 @@ def _list_relay_changes(history: History, node_count: int) -> list[tuple[int, in
 def check_unreachable_nodes(history: History, replay: Replay, violations: Violations) -> None:
     """A step may count residents as unreachable only if some poll shows a node as not ready.
 
-    The exception is a query that was open while nodes changed relays, which no poll may show.
+    The exception is a query that was open while nodes changed relays, which no poll may show. A
+    node that a poll shows as overdue counts as not ready only while a fault slows one down.
     """
     polls = history.select_successes("status")
     node_count = len(np.unique(replay.columns["node"]))
     outage_times = [poll.start for poll in polls if poll.body["ready_node_count"] < node_count]
+    outage_times += (
+        poll.start
+        for fault in history.faults
+        if fault["name"] in ("hang_node", "slow_down_node")
+        for poll in polls
+        if fault["start"] < poll.start < fault["end"] and poll.body["overdue_node_count"]
+    )
+    outage_times.sort()
     commit_indices = list(itertools.accumulate((p.body["commit_index"] for p in polls), max))
     changes = _list_relay_changes(history, node_count)
     for step in (step for job in replay.jobs.values() for step in job.steps):
