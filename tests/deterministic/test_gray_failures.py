@@ -108,6 +108,17 @@ def test_overdue_node_costs_ten_seconds_once(scoring_ms, keeps_jobs_running):
     assert {each.core.get_status().overdue_node_count for each in loaded.system.members} == {1}
 
 
+def test_queries_in_flight_do_not_extend_a_deadline():
+    loaded = LoadedSystem()
+    loaded.default_ms = 250
+    submission = replace(loaded.system.create_job(40, 300_000, is_pipelined=True), seed=0)
+    loaded.system.commit_command(replace(submission, outage_limits=entries.OutageLimits(30, 30)))
+    job = loaded.system.get_job(submission.job_id)
+    loaded.system.wait_until(lambda: len(job.queries) >= 12, "queries in flight")
+    loaded.scoring_times_ms[LARGE_NODE_NAME] = 1e9
+    loaded.system.wait_until(lambda: list_overdue_names(loaded.system), "overdue node", 10_000)
+
+
 def test_node_that_misses_every_deadline_a_little_becomes_overdue():
     loaded = LoadedSystem()
     normal_ms, _ = loaded.time_job()

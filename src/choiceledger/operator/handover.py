@@ -106,6 +106,8 @@ class Handover:
         is_impaired = bool(self.condition.impairment) and not all(x.impairment for x in others)
         ledger.avoids_leadership = is_unfit or is_impaired
         if not ledger.replica.is_leader:
+            if ledger.replica.leader_name:  # The attempt has succeeded.
+                self._due_ms = ledger.now_ms
             self._due_ms = max(self._due_ms, ledger.now_ms + _MIN_LEADERSHIP_MS)
         elif ledger.avoids_leadership and ledger.now_ms >= self._due_ms:
             cause = "it cannot run the active jobs" if is_unfit else self.condition

@@ -225,7 +225,7 @@ class RelayCore:
     def _check_deadlines(self, aggregation: Aggregation) -> None:
         now_ms, peers = self._clock.elapsed_ms, aggregation.peer_times
         if not peers.is_known:
-            peers.duration_ms = now_ms - peers.sent_ms
+            peers.elapsed_ms = now_ms - peers.sent_ms
             return
         ended_names = []
         for name in aggregation.awaited:

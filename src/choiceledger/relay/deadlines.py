@@ -24,18 +24,18 @@ _RETRY_INTERVAL_MS = 600_000
 _RECENT_QUERY_COUNT = 64
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class PeerTimes:
     """The timely answers to one query, from the node_count nodes that have work for it.
 
-    duration_ms is that of the latest, or the time so far while most have yet to answer.
+    elapsed_ms is that of the latest, or the time so far while most have yet to answer.
     """
 
     job_id: str
     sent_ms: float
     node_count: int
     answer_count: int = 0
-    duration_ms: float = 0.0
+    elapsed_ms: float = 0.0
     max_work_size: int = 0
 
     @property
@@ -82,7 +82,7 @@ class Deadlines:
         node.is_overdue = False
         if has_work:
             peers.answer_count += 1
-            peers.duration_ms = now_ms - peers.sent_ms
+            peers.elapsed_ms = now_ms - peers.sent_ms
             peers.max_work_size = max(peers.max_work_size, node.work_size)
 
     def check_node(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> bool:
@@ -99,7 +99,8 @@ class Deadlines:
         if not peers.is_known:
             return False
         if now_ms < node.retry_ms:
-            return now_ms >= peers.sent_ms + _OMITTED_FACTOR * _predict_ms(node, peers, 1)
+            start_ms = self._find_start_times().get(peers, peers.sent_ms)
+            return now_ms >= start_ms + _OMITTED_FACTOR * _predict_ms(node, peers, start_ms, 1)
         if self._measure_lateness(node, peers, now_ms) <= 0:
             return False
         node.retry_ms = now_ms + _RETRY_INTERVAL_MS
@@ -111,18 +112,29 @@ class Deadlines:
 
     def _measure_lateness(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> float:
         """A node that answers other queries makes progress, and any recent one may occupy it."""
-        start_ms = max(peers.sent_ms, node.answered_ms)
-        if not peers.is_known or now_ms <= start_ms + _BASE_MS:
+        if not peers.is_known or now_ms <= max(peers.sent_ms, node.answered_ms) + _BASE_MS:
             return 0
+        start_times_ms = {peers: peers.sent_ms} | self._find_start_times()
+        own_start_ms = max(start_times_ms[peers], node.answered_ms)
         job_count = len({each.job_id for each in self._recent})
         deadline_ms = _BASE_MS + max(
-            min(each.sent_ms, start_ms) + _DEADLINE_FACTOR * _predict_ms(node, each, job_count)
-            for each in (peers, *self._recent)
+            min(start_ms, own_start_ms)
+            + _DEADLINE_FACTOR * _predict_ms(node, each, start_ms, job_count)
+            for each, start_ms in start_times_ms.items()
         )
         return now_ms - deadline_ms
 
+    def _find_start_times(self) -> dict[PeerTimes, float]:
+        """Nodes compute a job's queries in turn, so each starts when its predecessor has ended."""
+        start_times_ms, end_times_ms = {}, dict[str, float]()
+        for each in self._recent:
+            start_times_ms[each] = max(each.sent_ms, end_times_ms.get(each.job_id, 0))
+            end_times_ms[each.job_id] = max(each.sent_ms + each.elapsed_ms, start_times_ms[each])
+        return start_times_ms
 
-def _predict_ms(node: NodeTimes, peers: PeerTimes, job_count: int) -> float:
+
+def _predict_ms(node: NodeTimes, peers: PeerTimes, start_ms: float, job_count: int) -> float:
     """A node that is larger than every peer may have a backlog of job_count queries."""
     ratio = node.work_size / peers.max_work_size if peers.max_work_size else 1
-    return peers.duration_ms * (1 + job_count * max(ratio - 1, 0))
+    duration_ms = max(peers.sent_ms + peers.elapsed_ms - start_ms, 0)
+    return duration_ms * (1 + job_count * max(ratio - 1, 0))
