@@ -91,6 +91,8 @@ Each entry records a design decision, the options and their measurements. Figure
 | [forced-recovery](forced-recovery.md) | Nodes return revocations, erasures and charges after a vouch, and no query is released for a second cohort |
 | [void-queries](void-queries.md) | A job whose budget went to a void query pauses, and measures again once its researcher agrees. Fits needed no change |
 | [instalments](instalments.md) | A job with a cap reserves its expected cost and doubles that when needed. A base job fixes a later job's population |
+| [link-replacement](link-replacement.md) | A new link changes only the signing key, and the old link, the record and the audit all show it |
+| [yearly-increase](yearly-increase.md) | An entry of the leader adds a signed amount on a signed date, so a revocation needs no clock |
 | [institution-quotas](institution-quotas.md) | A quota counts the sum of an institution's jobs, so no move or revocation affects it |
 
 ## Clients and residents

@@ -31,7 +31,7 @@ Never letting a returned grant end a revocation was considered too. It would los
 
 A history for an unknown key waits in the ledger until the key is enrolled. At first the node was to return histories after its enrolments. That leaves a window in which the resident is eligible with the initial rule,
 and it fails if the holder of the history is not the node that enrols the key. With the waiting list, the order does not matter, and a node returns everything first. For the same reason any node may return any key. A node that deviates from the protocol could
-therefore spend other residents' allowances after a vouch. It cannot forge a rule, and its statement is on the ledger under its signature.
+therefore spend other residents' allowances after a vouch. It cannot forge a rule [unnoticed](link-replacement.md#after-a-restore), and its statement is on the ledger under its signature.
 
 ### Getting the histories to the nodes
 

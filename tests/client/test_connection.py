@@ -20,7 +20,7 @@ from choiceledger.client.connection_pool import ConnectionPool
 from choiceledger.client.errors import ApiError, ConfigError, JobEndedError, UnavailableError
 from choiceledger.client.resident import ResidentClient
 from choiceledger.consensus.entries import Member
-from choiceledger.importer.roster.enrolment import format_private_link
+from choiceledger.transport.addresses import format_private_link
 from choiceledger.transport.credentials import ConsortiumProfile
 from choiceledger.transport.identity import Role
 from tests.client.documents import create_result

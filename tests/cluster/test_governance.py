@@ -69,3 +69,31 @@ def test_suspended_node_is_left_out_until_it_is_restored(cluster):
     assert any("suspended" in warning for warning in job["warnings"])
     assert cluster.run_json("consortium", "restore", node)["suspended_nodes"] == []
     assert cluster.fit_model(iteration_count=12)["cohort_size"] == RESIDENT_COUNT
+
+
+def test_replaced_link_and_yearly_increase_through_the_commands_and_the_audit(cluster, tmp_path):
+    before = cluster.get_consent("r5")
+    revocation_index = cluster.run_json("consent", "revoke", "r5")["commit_index"]
+    directory = cluster.layout.get_data_directory(before["node"])
+    result = cluster.run_command("node", "replace-link", directory, "absent")
+    assert "has not enrolled a resident 'absent'" in get_error_line(result)
+    link = cluster.run_json("node", "replace-link", directory, "r5")["link"]
+    for action in ("show", "revoke"):
+        assert "replaced this link" in get_error_line(cluster.run_command("consent", action, "r5"))
+    record = cluster.run_json("consent", "show", link)
+    assert record["is_revoked"] and record["link_replacements"][0]["was_revoked"]
+    assert (record["rule"], record["epsilon_spent"]) == (before["rule"], before["epsilon_spent"])
+
+    grant = cluster.run_json("consent", "grant", link, "--yearly-epsilon", 0.5)
+    assert "one study of epsilon 0.5" in cluster.run_command("consent", "show", link).stdout
+    receipt_paths = tmp_path / "revocation.json", tmp_path / "record.json"
+    options = "--index", revocation_index, "--receipt", receipt_paths[0]
+    cluster.run_json("consent", "receipt", link, *options)
+    cluster.run_json("consent", "show", link, "--receipt", receipt_paths[1])
+    rule = cluster.run_json("consent", "grant", link, "--yearly-epsilon", 0)["request"]["rule"]
+    assert rule == before["rule"]
+    export_path = cluster.export_ledger()
+    for path in receipt_paths:
+        cluster.run_json("consent", "verify", path, "--export", export_path)
+    report = cluster.run_command("audit", "verify", export_path).stdout
+    assert f"withdrawn consent was renewed at entry {grant['commit_index']}" in report

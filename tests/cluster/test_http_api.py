@@ -22,6 +22,7 @@ ROLES_BY_PREFIX = {
     "/v1/columns": {"researcher"},
     "/v1/jobs": {"researcher"},
     "/v1/withdrawals": {"researcher", "administrator"},
+    "/v1/node/": {"node"},
     "/v1/audit/": {"auditor"},
     "/v1/admin/": {"administrator"},
     "/v1/status/institutions": {"administrator", "auditor", "operator", "researcher"},

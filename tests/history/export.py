@@ -18,6 +18,8 @@ _FIELD_NAMES = {
     "CredentialRevoked": "name administrator time_ms",
     "RequestWithdrawn": "caller request_id",
     "ResidentSigned": "public_key message signature allowance",
+    "AllowancesIncreased": "time_ms conversions",
+    "LinkReplaced": "resident_id public_key time_ms",
     "NodeRegistered": "certificate",
     "NodeSigned": "node_name message signature",
     "DiariesImported": "import_counter column_names keeps_diaries",

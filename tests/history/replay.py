@@ -30,6 +30,7 @@ ABSENCE_CAUSES = ("offline", "late", "unreachable")
 OUTAGE_TOLERANCE_PERCENT = 5
 _SEAL_GRACE_MS = 10_000
 _CANDIDATE_COUNT = 64
+_DAY_MS = 86_400_000
 _MINIMUM_CHARGE = 500_000
 _MAX_LATE_PERCENT = 10
 _OUTAGE_WAIT_MS = 120_000
@@ -154,6 +155,9 @@ class Replay:
         self._revoked_names: set[str] = set()
         self._refill_times_ms: dict[str, int] = {}
         self._rate_limited_indices: set[int] = set()
+        self._link_rows: dict[str, int] = {}
+        self._current_links: dict[int, tuple[str, int]] = {}  # By row, the key and its time.
+        self._increases: dict[int, tuple[float, int]] = {}  # By row, epsilon and when it is due.
         self._quotas: dict[str, int | None] = {}
         self._suspended_nodes: frozenset[int] = frozenset()
         self._index = 0
@@ -189,6 +193,8 @@ class Replay:
                 self.delta, self._nonce = payload.delta, payload.nonce
             case "Empty" | "OperatorKeyPublished" | "ConsentFormPublished" | "JobShared":
                 pass
+            case "AllowancesIncreased":
+                self._increase_allowances(payload.time_ms, dict(payload.conversions))
             case "QuotaSet":
                 self._quotas[payload.institution.casefold()] = payload.rho_units
             case "NodeSuspensionSet":
@@ -280,6 +286,12 @@ class Replay:
         elif statement.kind == "CopiesErased":
             keys = self.rows.keys() & {key.hex() for key in statement.public_keys}
             self._erased_copies.setdefault(node_name, set()).update(map(self.rows.get, keys))
+        elif statement.kind == "LinkReplaced":
+            row = self._enrolled.get((node_name, statement.resident_id))
+            key, (_, time_ms) = statement.public_key.hex(), self._current_links.get(row, ("", -1))
+            is_known = any(key in each for each in (self.rows, self._link_rows, self._tombstones))
+            if row is not None and not is_known and statement.time_ms > time_ms:
+                self._link_rows[key], self._current_links[row] = row, (key, statement.time_ms)
         elif statement.kind == "MoveAccepted":
             self._accept_move(node_name, statement)
         elif statement.kind == "DiaryVersionLost":
@@ -381,8 +393,10 @@ class Replay:
         except BadSignatureError:
             self._require(False, "P3.signature", "the resident did not sign this request")
         key, message = payload.public_key.hex(), json.loads(payload.message)
-        request, row = (key, message["request_id"]), self.rows.get(key)
+        request, row = (key, message["request_id"]), self.rows.get(key, self._link_rows.get(key))
         self.logged_requests.add(request)
+        if self._current_links.get(row, (key,))[0] != key:
+            return
         if request in self.request_indices:
             self.counts["repeated resident requests"] += 1
             return
@@ -390,12 +404,24 @@ class Replay:
             if row is None or message["replaces_version"] != self.columns["version"][row]:
                 return
             self._write_rule(row, message["rule"], payload.allowance)
+            self._increases.pop(row, None)
+            if (due_ms := message["rule"].get("next_increase_at_ms")) is not None:
+                self._increases[row] = message["rule"]["yearly_epsilon"], due_ms
         elif row is None:
             self._tombstones.add(key)
         else:
             self.columns["is_revoked"][row] = True
             self.columns["version"][row] += 1
+            self._increases.pop(row, None)
         self.request_indices[request] = self._index
+
+    def _increase_allowances(self, time_ms: int, amounts: dict[float, int]) -> None:
+        for row, (epsilon, due_ms) in self._increases.items():
+            if due_ms <= time_ms - time_ms % _DAY_MS and due_ms < self.columns["expiry_ms"][row]:
+                self.columns["allowance"][row] += amounts[epsilon]
+                while due_ms <= time_ms:
+                    due_ms += 365 * _DAY_MS
+                self._increases[row] = epsilon, due_ms
 
     # Jobs
 

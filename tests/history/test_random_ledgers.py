@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
+from choiceledger.ledger.residents.increases import DAY_MS
 from tests.history.export import Entry, decode_payload
 from tests.history.history import Violations
 from tests.history.replay import Replay
-from tests.ledger.harness import NODE_SIZE, Ledger
+from tests.ledger.harness import NODE_SIZE, Ledger, get_key
 
 UNIT = entries.MINIMUM_CHARGE_RHO_UNITS // 4
 NODE_COUNT = 4
@@ -30,7 +31,8 @@ class ComparedLedger(Ledger):
             payload = decode_payload(entries.encode_entry(entry))
             payload.signature = bytes(64)
             self.replay.apply_entry(Entry(self.state.applied_index, 1, payload, membership, ""))
-        assert self.spent.tolist() == self.replay.columns["spent"].tolist()
+        for name in ("spent", "allowance", "is_revoked", "version"):
+            assert np.array_equal(self.state.consent[name], self.replay.columns[name]), name
         assert self.state.jobs.summaries.keys() == self.replay.jobs.keys()
         for job_id, expected in self.replay.jobs.items():
             job = self.get_job(job_id)
@@ -55,10 +57,17 @@ def submit_random_job(ledger, generator, job_id):
 def apply_random_entry(ledger, generator, number):
     jobs, draw = list(ledger.state.jobs.active.values()), generator.random()
     job, row = jobs and jobs[generator.integers(len(jobs))], int(generator.integers(30))
-    if draw < 0.08:
-        ledger.grant_consent(row, int(ledger.spent[row] + generator.integers(40) * UNIT))
+    signer = {"public_key": get_key(row)} if number % 3 == 0 else {}
+    if draw < 0.07:
+        allowance = int(ledger.spent[row] + generator.integers(40) * UNIT)
+        yearly = {"yearly_epsilon": 1.0} if row % 2 else {}
+        yearly |= {"next_increase_at_ms": number * 10 * DAY_MS + 1} if yearly else {}
+        ledger.grant_consent(row, allowance, **signer, **yearly)
+    elif draw < 0.08:
+        ledger.replace_link(row, int(generator.integers(50)))
+        ledger.apply_entry(entries.AllowancesIncreased(number * 10 * DAY_MS, ((1.0, UNIT),)))
     elif draw < 0.09:
-        ledger.revoke_consent(row)
+        ledger.revoke_consent(row, **signer)
     elif draw < 0.11:
         quota = None if row < 10 else int(ledger.spent.max()) + 3 * row * UNIT
         ledger.apply_entry(entries.QuotaSet("Transit", 1.0, quota, "admin", 0))

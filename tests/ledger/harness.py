@@ -140,19 +140,35 @@ class Ledger:
     def start_session(self, node_index):
         return self.apply_statement(node_index, self.create_session(node_index))
 
-    def revoke_consent(self, resident_index, request_id=None):
+    def get_link_key(self, resident_index):
+        link = self.state.consent.links.find_current_link(resident_index)
+        return link.public_key if link else get_key(resident_index)
+
+    def replace_link(self, resident_index, number):
+        """Issue a link whose key and time follow from number."""
+        statement = entries.LinkReplaced(f"r{resident_index}", get_key(10**6 + number), number)
+        return self.apply_statement(resident_index // NODE_SIZE, statement)
+
+    def revoke_consent(self, resident_index, request_id=None, public_key=None):
         request = entries.Revocation(request_id or next(self._request_ids))
         message = msgspec.json.encode(request)
-        return self.apply_entry(entries.ResidentSigned(get_key(resident_index), message, b""))
+        public_key = public_key or self.get_link_key(resident_index)
+        return self.apply_entry(entries.ResidentSigned(public_key, message, b""))
 
-    def grant_consent(self, resident_index, allowance=ALLOWANCE, version=None, **rule_fields):
+    def grant_consent(
+        self,
+        resident_index,
+        allowance=ALLOWANCE,
+        version=None,
+        public_key=None,
+        **rule_fields,
+    ):
         version = version or int(self.state.consent["version"][resident_index])
         rule = msgspec.structs.replace(RULE, **rule_fields)
         grant = entries.Grant(next(self._request_ids), self.state.genesis_hash.hex(), version, rule)
         message = msgspec.json.encode(grant)
-        return self.apply_entry(
-            entries.ResidentSigned(get_key(resident_index), message, b"", allowance)
-        )
+        public_key = public_key or self.get_link_key(resident_index)
+        return self.apply_entry(entries.ResidentSigned(public_key, message, b"", allowance))
 
     def submit_job(self, job_id="job", rho_units=60, **fields):
         submission = entries.JobSubmitted(

@@ -6,9 +6,8 @@ import threading
 
 import tomli_w
 
-from choiceledger.importer.roster.enrolment import format_private_link
 from choiceledger.simulation.local.processes import format_command
-from choiceledger.transport.addresses import parse_address
+from choiceledger.transport.addresses import format_private_link, parse_address
 from choiceledger.transport.authority import create_authority, issue_certificate
 from choiceledger.transport.identity import Identity, Role
 from tests.residents.support import derive_seed, get_address

@@ -9,8 +9,8 @@ from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.resident import ResidentClient
 from choiceledger.consortium import Consortium
-from choiceledger.importer.roster.enrolment import format_private_link
 from choiceledger.simulation.resident_keys import derive_resident_seed
+from choiceledger.transport.addresses import format_private_link
 from tests.cluster.harness import TIMEOUT_SECONDS, RunningCluster
 
 OPERATOR_NAMES = ("operator-0", "operator-1", "operator-2")

@@ -12,6 +12,7 @@ import pytest
 from playwright.sync_api import expect
 
 from choiceledger.api.receipts import verify_receipt
+from choiceledger.client.links import replace_link
 from choiceledger.transport.credentials import Credentials
 from tests.cluster.harness import wait_until
 from tests.cluster.population import write_small_population
@@ -369,3 +370,39 @@ def test_withdrawal_without_a_majority_can_be_repeated(site, page, resident):
         )
     click_buttons(page, "Yes, withdraw")
     expect_status(page, "Your consent is withdrawn")
+
+
+def test_yearly_increase_is_off_until_chosen_and_the_page_shows_the_total(page, resident):
+    open_page(page, resident.link)
+    click_buttons(page, "Change my choices")
+    expect(page.get_by_role("radio", name="No, it stays")).to_be_checked()
+    page.get_by_role("radio", name="Yes, every year").check()
+    click_buttons(page, "Review my choices")
+    expect(page.get_by_role("alert").first).to_contain_text("grows every year from now on")
+    expect(page.locator("#reviewed-rule")).to_contain_text("Ten of them bring your total")
+    click_buttons(page, "Save and consent")
+    expect_status(page, "Your choices are saved")
+    record = resident.get_record()
+    assert round((record.rule.next_increase_at_ms - record.time_ms) / 86_400_000) == 365
+
+    resident.change_rule(yearly_epsilon=100, next_increase_at_ms=record.time_ms - 2 * 86_400_000)
+    wait_until(lambda: resident.get_record().rule.epsilon_allowance > 100)
+    rule = resident.get_record().rule
+    page.reload()
+    expect(page.locator("#yearly-total")).to_contain_text(f"epsilon {rule.epsilon_allowance:.0f}.")
+    click_buttons(page, "Change my choices")
+    save_choices(page)
+    assert resident.get_record().rule == rule
+
+
+def test_replaced_link_says_so_and_the_new_one_lists_the_replacement(site, page, resident):
+    resident_id = resident.revoke_consent().resident_id
+    link, _ = replace_link(site.cluster.layout.get_data_directory("node-0"), resident_id)
+    open_page(page, f"{resident.link.partition('#')[0]}#{link.partition('#')[2]}", "withdrawn")
+    click_buttons(page, "Consent again")
+    save_choices(page)
+    click_buttons(page, "Back to my overview")
+    expect(page.locator("#link-replacements")).to_contain_text("given again with the new link")
+    open_page(page, resident.link, "This link has been replaced")
+    expect_status(page, "has been given again with the new link")
+    expect(get_button(page, "Withdraw my consent")).to_be_hidden()

@@ -11,7 +11,9 @@ from choiceledger.api.consent_form import Contact
 from choiceledger.api.request_ids import read_request_time_ms
 from choiceledger.ledger.entries import PUBLIC_KEY_SIZE, Grant, Revocation, Rule
 from choiceledger.ledger.jobs.records import JobState
+from choiceledger.ledger.residents.links import LinkReplacement
 
+LINKS_PATH = "/v1/node/links"
 _SIGNATURE_SIZE = 64
 
 
@@ -139,6 +141,13 @@ class Change(msgspec.Struct, frozen=True):
         return cls(commit_index, action, read_request_time_ms(key[1]))
 
 
+class LinkRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An encoded LinkReplaced, under the signature of the caller's registered certificate."""
+
+    message: bytes
+    signature: bytes
+
+
 class ResidentRecord(Statement, frozen=True, tag="record"):
     """A resident's rule and spending.
 
@@ -155,6 +164,7 @@ class ResidentRecord(Statement, frozen=True, tag="record"):
         is_erased: whether the node has erased the diary, so that no job includes the resident.
         restored_fraction: the share of the allowance that was charged in entries that a restore has
             lost. It is part of the spending, but of no study.
+        link_replacements: the most recent ones, latest first.
     """
 
     resident_id: str
@@ -174,6 +184,7 @@ class ResidentRecord(Statement, frozen=True, tag="record"):
     earlier_job_count: int = 0
     is_erased: bool = False
     restored_fraction: float = 0.0
+    link_replacements: tuple[LinkReplacement, ...] = ()
 
     @property
     def refusals(self) -> list[Study]:
@@ -196,16 +207,23 @@ class NameOption(msgspec.Struct, frozen=True):
 
 
 class LevelOption(msgspec.Struct, frozen=True):
-    """An allowance, the typical studies that it funds, and the share that is already spent."""
+    """An allowance, the typical studies that it funds, and the share that is already spent.
+
+    epsilon_in_ten_years is the total that ten of the yearly increases on offer would make of it.
+    """
 
     title: str
     epsilon_allowance: float
     study_count: int
     spent_fraction: float
+    epsilon_in_ten_years: float | None = None
 
 
 class Choices(msgspec.Struct, frozen=True):
-    """What a resident can choose from. It includes every value of the rule at rule_version."""
+    """What a resident can choose from. It includes every value of the rule at rule_version.
+
+    yearly_epsilon is the increase on offer: the resident's own, or else that of a typical study.
+    """
 
     rule_version: int
     form_version: int
@@ -214,3 +232,4 @@ class Choices(msgspec.Struct, frozen=True):
     institutions: list[NameOption]
     columns: list[NameOption]
     levels: list[LevelOption]
+    yearly_epsilon: float = 1.0

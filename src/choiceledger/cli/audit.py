@@ -135,6 +135,14 @@ def _format_report(report: "AuditReport") -> str:
             f"sums    {report.checked_step_count:,} of {report.step_count:,} steps have checksums, "
             f"all valid; {report.corrupt_entry_count:,} corrupt entries took no effect"
         )
+    if replacements := report.link_replacements:
+        lines.append(f"links   {len(replacements):,} replaced by hosts, which --json lists")
+    lines += [
+        f"warning {each.node} replaced the link of {each.resident_id!r} at entry "
+        f"{each.commit_index}, and the withdrawn consent was renewed at entry {each.renewal_index}"
+        for each in replacements
+        if each.renewal_index
+    ]
     lines += [
         f"faults  {fault.name}: {fault.fault_count:,}; the latest: {fault.cause}"
         for fault in report.faults

@@ -11,6 +11,7 @@ import click
 
 from choiceledger.cli.options import (
     FILE,
+    FiniteRange,
     client_options,
     config_option,
     json_option,
@@ -175,6 +176,11 @@ def revoke_consent(client: "ResidentClient") -> "Confirmation":
     type=float,
     help="The lifetime allowance. What is spent stays spent.",
 )
+@click.option(
+    "--yearly-epsilon",
+    type=FiniteRange(0, 1e9),
+    help="Every year, add enough allowance for one study of this epsilon. 0 ends that.",
+)
 @click.option("--expires", type=click.DateTime(), help="When consent ends, in UTC.")
 @click.option(
     "--unrestrict",
@@ -185,6 +191,7 @@ def revoke_consent(client: "ResidentClient") -> "Confirmation":
 def grant_consent(
     client: "ResidentClient",
     epsilon_allowance: float | None,
+    yearly_epsilon: float | None,
     expires: datetime.datetime | None,
     unrestrict: tuple[str, ...],
     **name_lists: tuple[str, ...],
@@ -201,6 +208,8 @@ def grant_consent(
         if not 0 <= epsilon_allowance < float("inf"):
             raise ConfigError(f"--epsilon {epsilon_allowance} is not a finite number of at least 0")
         changes["epsilon_allowance"] = epsilon_allowance
+    if yearly_epsilon is not None:
+        changes["yearly_epsilon"] = yearly_epsilon
     if expires is not None:
         changes["expires_at_ms"] = int(expires.replace(tzinfo=datetime.UTC).timestamp() * 1000)
     for name in set(unrestrict):

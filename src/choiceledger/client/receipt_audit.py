@@ -35,6 +35,7 @@ def audit_receipt(
     state, index = replay.state, statement.commit_index
     if not 0 < index <= replay.head.index:
         raise ReceiptError(f"the export ends at entry {replay.head.index}, and lacks entry {index}")
+    signer_keys: list[bytes] = []
     for entry in replay.replay_log():
         if state.applied_index != index:
             continue
@@ -42,13 +43,17 @@ def audit_receipt(
             raise ReceiptError("the export is of another consortium")
         if signer_name in state.revoked_names:
             raise ReceiptError(f"operator {signer_name} was revoked before entry {index}")
-        if state.applied_hash.hex() != statement.entry_hash or not (
-            _is_confirmed(statement, entry, state)
-            if isinstance(statement, Confirmation)
-            else _is_recorded(statement, state)
-        ):
-            raise ReceiptError(f"the receipt contradicts the ledger at entry {index}")
+        if isinstance(statement, Confirmation):
+            signer_keys = _list_signer_keys(statement.request, entry, state)
+        elif _is_recorded(statement, state):
+            signer_keys = [statement.public_key]
+        if state.applied_hash.hex() != statement.entry_hash:
+            signer_keys = []
         was_enrolled = state.consent.find_resident(statement.public_key) is not None
+    # The receipt may have been requested with a link that was issued after the entry.
+    get_enrolled_key = state.consent.get_enrolled_key
+    if get_enrolled_key(statement.public_key) not in map(get_enrolled_key, signer_keys):
+        raise ReceiptError(f"the receipt contradicts the ledger at entry {index}")
     # A key can be enrolled between its revocation and the statement.
     row = state.consent.find_resident(statement.public_key)
     resident_id = None if row is None else state.consent.resident_ids[row]
@@ -58,16 +63,17 @@ def audit_receipt(
         )
 
 
-def _is_confirmed(
-    confirmation: Confirmation, entry: entries.Entry | None, state: LedgerState
-) -> bool:
-    public_key, request = confirmation.public_key, confirmation.request
-    if not isinstance(entry, entries.ResidentSigned):
-        return request in state.histories.find_returned_requests(public_key, state.applied_index)
-    return (entry.public_key, entries.decode_resident_request(entry.message)) == (
-        public_key,
-        request,
-    )
+def _list_signer_keys(
+    request: entries.Grant | entries.Revocation, entry: entries.Entry | None, state: LedgerState
+) -> list[bytes]:
+    """Return the keys for which request took effect through entry."""
+    if isinstance(entry, entries.ResidentSigned):
+        return [entry.public_key] * (entries.decode_resident_request(entry.message) == request)
+    return [
+        key
+        for key in state.histories.returned_changes
+        if request in state.histories.find_returned_requests(key, state.applied_index)
+    ]
 
 
 def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
@@ -78,7 +84,7 @@ def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
     rule, spent, allowance = consent.get_rule(row), consent["spent"][row], consent["allowance"][row]
     reserved = min(max(0, allowance - spent), state.jobs.get_reserved_rho_units(row))
     participations = {each.job.job_id: each for each in state.jobs.list_participations(row) if each}
-    indices = state.request_indices.get(record.public_key, {})
+    indices = state.get_requests(record.public_key)
     changes = {Change.from_request_key(key, index) for key, index in indices.items()}
     restored_fraction = state.histories.get_returned_charge(row) / max(1, allowance)
     return (
@@ -96,6 +102,7 @@ def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
             or math.isclose(record.reserved_fraction, reserved / max(1, allowance))
         )
         and math.isclose(record.restored_fraction, restored_fraction)
+        and set(state.list_link_replacements(row)).issuperset(record.link_replacements)
         and changes.issuperset(record.changes)
         and record.revoked_at_ms in (None, *(change.time_ms for change in record.changes))
         and all(

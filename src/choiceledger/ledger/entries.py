@@ -15,6 +15,7 @@ depend on the caller's stack, and an entry could pass its check and then fail to
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
@@ -44,6 +45,7 @@ Label = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 Labels = Annotated[tuple[Label, ...], msgspec.Meta(max_length=1024)]
 Percent = Annotated[int, msgspec.Meta(ge=0, le=100)]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+_PublicKey = Annotated[bytes, msgspec.Meta(min_length=PUBLIC_KEY_SIZE, max_length=PUBLIC_KEY_SIZE)]
 # Everyone, or one of the two halves into which the ledger divides the residents for ever.
 Sample = Literal["all", "estimation", "holdout"]
 
@@ -104,13 +106,24 @@ class DictionaryPublished(_Record, frozen=True):
 
 
 class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """What a resident consents to. None leaves a field unrestricted."""
+    """What a resident consents to. None leaves a field unrestricted.
+
+    Attributes:
+        yearly_epsilon: if set, the allowance grows by the cost of one job of this epsilon at
+            next_increase_at_ms, and every 365 days after that. Only a grant can set the two.
+    """
 
     purposes: Labels
     epsilon_allowance: Annotated[float, msgspec.Meta(ge=0, le=1e300)]
     institutions: Labels | None = None
     columns: Labels | None = None
     expires_at_ms: Annotated[int, msgspec.Meta(ge=0, le=2**62)] | None = None
+    yearly_epsilon: Annotated[float, msgspec.Meta(gt=0, le=1e300)] | UnsetType = UNSET
+    next_increase_at_ms: Annotated[int, msgspec.Meta(ge=0, le=2**61)] | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        if (self.yearly_epsilon is UNSET) != (self.next_increase_at_ms is UNSET):
+            raise ValueError("yearly_epsilon and next_increase_at_ms must be given together")
 
 
 class _ResidentRequest(msgspec.Struct, frozen=True, tag_field="action", forbid_unknown_fields=True):
@@ -142,6 +155,16 @@ class ResidentSigned(_Record, frozen=True):
     allowance_rho_units: int = 0
 
 
+class AllowancesIncreased(_Record, frozen=True):
+    """Applies a batch of the yearly increases that are due at time_ms, the operators' median.
+
+    conversions pairs a yearly_epsilon with its rho units. Increases of any other stay due.
+    """
+
+    time_ms: Annotated[int, msgspec.Meta(ge=0, le=2**61)]
+    conversions: tuple[tuple[float, _Count], ...]
+
+
 class _Part(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     pass
 
@@ -158,6 +181,17 @@ class CommittedChange(_Part, frozen=True):
         return self.vouch_number, self.index
 
 
+class IssuedLink(_Part, frozen=True):
+    """A LinkReplaced that took effect at index of the log with vouch_number."""
+
+    vouch_number: _Count
+    index: _Count
+    public_key: _PublicKey
+    node_name: Label
+    time_ms: _Count
+    was_revoked: bool
+
+
 class ResidentHistory(_Part, frozen=True):
     """What a ledger has held of one resident. `resident_histories` has the rules of a merge.
 
@@ -166,16 +200,16 @@ class ResidentHistory(_Part, frozen=True):
         version: that of the resident's rule.
         grant, revocation: the latest of each. revocation is None unless it is in force.
         is_erased: whether the node that had the resident has erased the diary, which is final.
+        links: those issued in place of public_key. They may have signed grant and revocation.
     """
 
-    public_key: Annotated[
-        bytes, msgspec.Meta(min_length=PUBLIC_KEY_SIZE, max_length=PUBLIC_KEY_SIZE)
-    ]
+    public_key: _PublicKey
     charges: dict[_Count, _Count]
     version: Annotated[int, msgspec.Meta(ge=1, le=2**30)] = 1
     grant: CommittedChange | None = None
     revocation: CommittedChange | None = None
     is_erased: bool = False
+    links: tuple[IssuedLink, ...] = ()
 
 
 class HistoriesMerged(_Record, frozen=True):
@@ -263,6 +297,17 @@ class CopiesErased(_Record, frozen=True):
     public_keys: tuple[bytes, ...]
 
 
+class LinkReplaced(_Record, frozen=True):
+    """Only public_key may sign for this resident of the node from now on.
+
+    time_ms is the host's. It must follow that of the previous one, so that a delayed copy fails.
+    """
+
+    resident_id: str
+    public_key: _PublicKey
+    time_ms: Annotated[int, msgspec.Meta(ge=0, le=2**47)]
+
+
 class NodeSessionStarted(_Record, frozen=True):
     """Fresh mask keys, sealed to each operator's key as of key_version.
 
@@ -290,6 +335,7 @@ NodeStatement = (
     | ResidentsMoved
     | MoveAccepted
     | DiaryVersionLost
+    | LinkReplaced
     | NodeSessionStarted
 )
 
@@ -634,6 +680,7 @@ Entry = (
     | RequestWithdrawn
     | DictionaryPublished
     | ResidentSigned
+    | AllowancesIncreased
     | HistoriesMerged
     | ConsentFormPublished
     | NodeRegistered

@@ -15,6 +15,7 @@ class ErrorCode(StrEnum):
     UNKNOWN_COLUMN = "unknown_column"
     UNKNOWN_JOB = "unknown_job"
     UNKNOWN_RESIDENT = "unknown_resident"
+    LINK_REPLACED = "link_replaced"
     TOO_FEW_RESIDENTS = "too_few_residents"
     TOO_MANY_JOBS = "too_many_jobs"
     QUOTA_EXCEEDED = "quota_exceeded"

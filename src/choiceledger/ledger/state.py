@@ -32,13 +32,13 @@ from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, requ
 from choiceledger.ledger.requests import RequestTable, identify_request
 from choiceledger.ledger.residents import moves
 from choiceledger.ledger.residents.consent import ConsentTable
+from choiceledger.ledger.residents.links import LinkReplacement
 from choiceledger.ledger.residents.resident_histories import HistoryTable, is_well_formed
 from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.identity import read_identity
 
 _NO_GENESIS = entries.Genesis(0, b"", 0.0, b"")
 _NO_MEMBERSHIP = Membership((), 0, 0)
-_FIRST_HISTORY_FORMAT_VERSION = 5
 
 
 class LedgerFormatError(ChoiceLedgerError):
@@ -138,15 +138,48 @@ class LedgerState:
 
     def list_request_indices(self, public_key: bytes) -> list[int]:
         """Return the ascending log indexes of a key's grants and revocations that took effect."""
-        return list(self.request_indices.get(public_key, {}).values())
+        return list(self.get_requests(public_key).values())
+
+    def get_requests(self, public_key: bytes) -> dict[tuple[str, str], int]:
+        """Return the request_indices of a key's resident, under any of their links."""
+        return self.request_indices.get(self.consent.get_enrolled_key(public_key), {})
+
+    def list_link_replacements(self, row: int) -> list[LinkReplacement]:
+        """Return those of one resident, latest first."""
+        requests = self.get_requests(self.consent.public_keys[row]).items()
+        grant_indices = [index for (name, _), index in requests if name == entries.Grant.__name__]
+        return [
+            LinkReplacement(
+                self.consent.resident_ids[row],
+                link.node_name,
+                index,
+                link.time_ms,
+                link.was_revoked,
+                next((each for each in grant_indices if link.was_revoked and each >= index), None),
+            )
+            for link, index in reversed(self.consent.links.list_links(row))
+        ]
+
+    def validate_link(self, node: Node, statement: entries.LinkReplaced) -> int:
+        """Return the resident's row, or raise RejectedError. A repetition is valid."""
+        self._require_format_5("replace a link")
+        row = self.consent.get_roster(node.index).get(statement.resident_id)
+        if row is None:
+            message = f"node {node.name!r} has not enrolled a resident {statement.resident_id!r}"
+            raise RejectedError(ErrorCode.UNKNOWN_RESIDENT, message)
+        current, key = self.consent.links.find_current_link(row), statement.public_key
+        if current is None or current.public_key != key:
+            require(
+                self.consent.find_resident(key) is None
+                and key not in self.consent.tombstones
+                and (current is None or current.time_ms < statement.time_ms),
+                ErrorCode.STALE,
+                "the link's key is not new, or a later link has been issued; repeat the command",
+            )
+        return row
 
     def validate_histories(self, histories: Iterable[entries.ResidentHistory]) -> None:
-        require(
-            self.format_version >= _FIRST_HISTORY_FORMAT_VERSION,
-            ErrorCode.UPGRADE_REQUIRED,
-            f"a ledger of format version {self.format_version} cannot take back the consent "
-            "changes and charges that a vouch has lost; finish the upgrade",
-        )
+        self._require_format_5("take back the consent changes and charges that a vouch has lost")
         require(
             all(is_well_formed(each, self.genesis_hash.hex()) for each in histories),
             ErrorCode.INVALID,
@@ -159,6 +192,8 @@ class LedgerState:
             ErrorCode.FORBIDDEN,
             "the grant is addressed to another ledger",
         )
+        if grant.rule.yearly_epsilon:
+            self._require_format_5("increase an allowance yearly")
         self.consent.require_replaced_version(public_key, grant)
 
     def require_moves(self) -> None:
@@ -214,6 +249,13 @@ class LedgerState:
             f"the credential of {name!r} is revoked",
         )
 
+    def _require_format_5(self, action: str) -> None:
+        require(
+            self.format_version >= 5,
+            ErrorCode.UPGRADE_REQUIRED,
+            f"a ledger of format version {self.format_version} cannot {action}; finish the upgrade",
+        )
+
     def _record_decision(self, entry: entries.Entry | None, outcome: Outcome) -> None:
         if outcome.error:
             decision = str(outcome.error)
@@ -256,6 +298,8 @@ class LedgerState:
                 self._queries.void_query(entry)
             case entries.ResidentSigned():
                 return self._apply_resident_request(entry)
+            case entries.AllowancesIncreased():
+                self.consent.increase_allowances(entry.time_ms, dict(entry.conversions))
             case entries.HistoriesMerged():
                 self.require_valid_credential(entry.administrator)
                 self._merge_histories(entry.histories)
@@ -331,7 +375,7 @@ class LedgerState:
         require(self.applied_index == 1, ErrorCode.INVALID, "genesis is not the first entry")
         self._set_format_version(entry.format_version)
         self.genesis, self.genesis_hash = entry, self.applied_hash
-        self.consent.sample_seed = entry.nonce
+        self.consent.sample_seed, self.consent.delta = entry.nonce, entry.delta
 
     def _upgrade_format(self, entry: entries.FormatUpgraded) -> None:
         require(
@@ -478,9 +522,14 @@ class LedgerState:
 
     def _apply_resident_request(self, entry: entries.ResidentSigned) -> int:
         request = entries.decode_resident_request(entry.message)
+        require(
+            not self.consent.is_replaced(entry.public_key),
+            ErrorCode.LINK_REPLACED,
+            "this link has been replaced, and no longer works",
+        )
         self.unenrolled_request_count += self.consent.find_resident(entry.public_key) is None
         request_key = (type(request).__name__, request.request_id)
-        indices = self.request_indices.get(entry.public_key, {})
+        indices = self.get_requests(entry.public_key)
         if request_key not in indices:
             if isinstance(request, entries.Revocation):
                 self.consent.revoke_consent(entry.public_key)
@@ -488,7 +537,7 @@ class LedgerState:
                 self.require_applicable_grant(entry.public_key, request)
                 self.consent.grant_consent(entry.public_key, request, entry.allowance_rho_units)
             indices[request_key] = self.applied_index
-            self.request_indices[entry.public_key] = indices
+            self.request_indices[self.consent.get_enrolled_key(entry.public_key)] = indices
             self.histories.record_change(entry.public_key, self.applied_index)
         return indices[request_key]
 
@@ -501,6 +550,9 @@ class LedgerState:
         match statement := entries.decode_node_statement(entry.message):
             case entries.NodeSessionStarted():
                 self.registry.start_session(node, statement, self.applied_index)
+            case entries.LinkReplaced():
+                row = self.validate_link(node, statement)
+                self.histories.replace_link(row, node.name, statement, self.applied_index)
             case entries.HistoriesReturned():
                 self._merge_histories(statement.histories)
             case entries.ResidentsEnrolled():

@@ -32,6 +32,9 @@ def verify_entry(state: LedgerState, entry: entries.Entry) -> None:
                 if isinstance(request, entries.Grant):
                     epsilon = request.rule.epsilon_allowance
                     _verify_conversion(entry.allowance_rho_units, epsilon, state.genesis.delta)
+            case entries.AllowancesIncreased():
+                for epsilon, rho_units in entry.conversions:
+                    _verify_conversion(rho_units, epsilon, state.genesis.delta)
             case entries.HistoriesMerged():
                 _verify_histories(state, entry.histories)
             case entries.NodeRegistered():
@@ -66,6 +69,8 @@ def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> No
         state.validate_acceptance(state.get_node(entry.node_name), statement)
     elif isinstance(statement, entries.DiaryVersionLost):
         state.require_declared_moves()
+    elif isinstance(statement, entries.LinkReplaced):
+        state.validate_link(state.get_node(entry.node_name), statement)
     elif isinstance(statement, entries.CopiesErased):
         state.require_moves()
     elif isinstance(statement, entries.NodeSessionStarted):

@@ -97,6 +97,7 @@ Command = (
     | entries.JobSubmitted
     | entries.JobCancelledByAdministrator
     | entries.JobLimitsSet
+    | entries.NodeSigned
     | entries.JobShared
     | entries.QuotaSet
     | entries.NodeSuspensionSet

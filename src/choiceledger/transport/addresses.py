@@ -1,5 +1,6 @@
 """Network addresses, written HOST:PORT or [IPV6]:PORT."""
 
+import base64
 import ipaddress
 import re
 
@@ -30,3 +31,8 @@ def parse_host(text: str) -> str | ipaddress.IPv4Address | ipaddress.IPv6Address
         if not _HOST_NAME_PATTERN.fullmatch(text):
             raise AddressError(f"host {text!r} is not an ASCII host name or IP address") from None
         return text
+
+
+def format_private_link(operator_address: str, seed: bytes) -> str:
+    fragment = base64.urlsafe_b64encode(seed).decode().rstrip("=")
+    return f"https://{operator_address}/resident#{fragment}"

@@ -59,6 +59,7 @@ class Credentials:
         self.expires_at = key.certificate.not_valid_after_utc
         self.authority_der = authority_der
         self.genesis_hash = bytes.fromhex(profile.genesis_hash)
+        self.profile = profile
         self.operators = profile.operators
         self.relay_addresses = profile.relay_addresses
         self.public_addresses = profile.public_addresses

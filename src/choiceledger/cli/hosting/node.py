@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from choiceledger.cli.hosting.node_host import HOST_COMMANDS
-from choiceledger.cli.options import directory_argument
+from choiceledger.cli.options import directory_argument, json_option, print_progress, print_result
 
 
 @click.group("node", commands=HOST_COMMANDS)
@@ -39,6 +39,31 @@ def run_node_command(
     from choiceledger.node.process import run_node
 
     run_process(run_node(directory, relay_addresses, trip_capacity=trip_capacity))
+
+
+@node_command.command("replace-link")
+@directory_argument
+@click.argument("resident_id")
+@click.option(
+    "--link-address",
+    metavar="HOST:PORT",
+    help="The operator in the new link.  [default: from the node's credentials]",
+)
+@json_option
+def replace_link_command(
+    directory: Path, resident_id: str, link_address: str | None, as_json: bool
+) -> None:
+    """End a resident's lost or leaked private link, and print a new one."""
+    import msgspec
+
+    from choiceledger.client.links import replace_link
+
+    link, replacement = replace_link(directory, resident_id, link_address)
+    print_progress(
+        f"The earlier link of {resident_id!r} no longer works. Give this one to the resident "
+        f"alone, and keep no copy.{' Their consent stays withdrawn.' * replacement.was_revoked}"
+    )
+    print_result({"link": link, **msgspec.to_builtins(replacement)}, link, as_json)
 
 
 def _select_kernel_cache(directory: Path) -> None:

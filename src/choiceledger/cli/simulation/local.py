@@ -158,9 +158,9 @@ def outage_command(directory: Path, region: str, seconds: int, as_json: bool) ->
 @json_option
 def link_command(directory: Path, resident_id: str, as_json: bool) -> None:
     """Print the private link that opens a simulated resident's page."""
-    from choiceledger.importer.roster.enrolment import format_private_link
     from choiceledger.simulation.cluster import Cluster
     from choiceledger.simulation.resident_keys import derive_resident_seed
+    from choiceledger.transport.addresses import format_private_link
     from choiceledger.transport.identity import Role
 
     cluster = Cluster.load(directory)

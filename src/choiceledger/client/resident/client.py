@@ -30,6 +30,7 @@ from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
 from choiceledger.consensus.entries import Member
 from choiceledger.ledger.entries import Grant, Revocation, Rule
 from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.ledger.residents.increases import YEAR_MS
 from choiceledger.transport.credentials import ConsortiumProfile
 
 # This leaves 1 s of the promised 10 s for a command to start.
@@ -129,8 +130,16 @@ class ResidentClient:
         return self._accept_receipt(self._send_request("grant", request), Confirmation)
 
     def change_rule(self, **changes: Any) -> Confirmation:
-        """Grant the current rule with the given fields of Rule replaced."""
+        """Grant the current rule with the given fields of Rule replaced.
+
+        A new yearly_epsilon is first added in a year, and 0 ends the increase.
+        """
         record = self.get_record(job_count=0)
+        if changes.get("yearly_epsilon"):
+            due_ms = record.rule.next_increase_at_ms or record.time_ms + YEAR_MS
+            changes.setdefault("next_increase_at_ms", due_ms)
+        elif "yearly_epsilon" in changes:
+            changes |= {"yearly_epsilon": msgspec.UNSET, "next_increase_at_ms": msgspec.UNSET}
         rule = msgspec.structs.replace(record.rule, **changes)
         if rule.expires_at_ms is not None and rule.expires_at_ms <= record.time_ms:
             raise ConfigError(

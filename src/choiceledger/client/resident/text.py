@@ -53,17 +53,29 @@ def _format_record(record: ResidentRecord) -> list[str]:
             f"at index {change.commit_index}"
             for change in record.changes
         ),
+        *(
+            f"New link:      {format_time(each.time_ms)}  issued by {each.node} at index "
+            f"{each.commit_index}{', while consent was withdrawn' * each.was_revoked}"
+            for each in record.link_replacements
+        ),
     ]
 
 
 def _format_rule(rule: Rule) -> list[str]:
     expiry = "never" if rule.expires_at_ms is None else format_time(rule.expires_at_ms)
+    increase = "no increase"
+    if rule.yearly_epsilon:
+        due = format_time(rule.next_increase_at_ms or 0)
+        increase = (
+            f"enough is added for one study of epsilon {rule.yearly_epsilon:g}, next on {due}"
+        )
     return [
         f"Purposes:      {_format_names(rule.purposes)}",
         f"Institutions:  {_format_names(rule.institutions)}",
         f"Columns:       {_format_names(rule.columns)}",
         f"Expires:       {expiry}",
         f"Allowance:     epsilon {rule.epsilon_allowance:g}",
+        f"Yearly:        {increase}",
     ]
 
 

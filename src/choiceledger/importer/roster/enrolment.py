@@ -12,6 +12,7 @@ from choiceledger.importer.errors import InputError
 from choiceledger.importer.readers.table_files import TableFile
 from choiceledger.node.store.diary_store import DiaryStore, StoredResident
 from choiceledger.node.store.residents import ResidentRow, format_csv
+from choiceledger.transport.addresses import format_private_link
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import write_file_atomically
 
@@ -57,11 +58,6 @@ class LinkFile:
             rows = (row for row in self._links.items() if row[0] not in obsolete_ids)
             text = format_csv(("resident_id", "link"), rows)
             write_file_atomically(self.path, text.encode())
-
-
-def format_private_link(operator_address: str, seed: bytes) -> str:
-    fragment = base64.urlsafe_b64encode(seed).decode().rstrip("=")
-    return f"https://{operator_address}/resident#{fragment}"
 
 
 def _decode_seed(link: str) -> bytes:

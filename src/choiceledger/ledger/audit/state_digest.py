@@ -41,6 +41,11 @@ def compute_state_digest(state: LedgerState) -> bytes:
             list(state.registry.erased_copy_rows),
             [(index, move.target_name, list(move.rows)) for index, move in moves],
             [sorted(job.population.retained_counters.items()) for job in jobs.active.values()],
+            sorted(consent.links.links.items()),
+            sorted(consent.increases.increases.items()),
+            list(state.registry.suspended_nodes),
+            jobs.quotas,
+            jobs.shared_jobs,
         )
         digest.update(msgspec.msgpack.encode(move_parts))
     digest.update(consent.public_keys.content)

@@ -22,6 +22,7 @@ from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.jobs.query_table import is_well_formed
 from choiceledger.ledger.jobs.records import Job
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
+from choiceledger.ledger.residents.links import LinkReplacement
 from choiceledger.ledger.state import LedgerState
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
@@ -61,6 +62,7 @@ class AuditReport(msgspec.Struct, frozen=True):
         checked_step_count: the steps whose sums have a checksum, as they do from ledger format 5.
         corrupt_entry_count: the rejected entries that are seals or steps with a wrong checksum.
         faults: every process against which a fault is recorded.
+        link_replacements: every private link that a host has replaced, oldest first.
     """
 
     genesis_hash: str
@@ -79,6 +81,7 @@ class AuditReport(msgspec.Struct, frozen=True):
     checked_step_count: int = 0
     corrupt_entry_count: int = 0
     faults: list[FaultSummary] = []
+    link_replacements: list[LinkReplacement] = []
 
 
 class Replay:
@@ -199,6 +202,14 @@ def verify_export(
         checked_step_count=checked_step_count,
         corrupt_entry_count=replay.corrupt_entry_count,
         faults=state.faults.list_summaries(),
+        link_replacements=sorted(
+            (
+                each
+                for row in state.consent.links.links
+                for each in state.list_link_replacements(row)
+            ),
+            key=lambda each: each.commit_index,
+        ),
     )
 
 

@@ -1,11 +1,13 @@
 """The consent table: one row per resident, stored as NumPy columns."""
 
 import hashlib
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Self
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from choiceledger.ledger.case_folding import fold_names
@@ -18,7 +20,10 @@ from choiceledger.ledger.entries import (
     Sample,
 )
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.ledger.residents.increases import Increase, IncreaseTable
 from choiceledger.ledger.residents.key_table import KeyTable
+from choiceledger.ledger.residents.links import LinkTable
+from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
 
 _NO_EXPIRY_MS = np.iinfo(np.int64).max
@@ -99,6 +104,7 @@ class ConsentTable:
     """Residents' rules and spending. `table["spent"]` is a writable view of one column.
 
     Rows are never removed or reused, and `allowance` and `spent` are in rho units.
+    `epsilon_allowance` is NaN once a yearly increase has raised `allowance`.
 
     Attributes:
         columns: have spare rows at the end.
@@ -106,6 +112,7 @@ class ConsentTable:
         sample_seed: decides which residents are in the hold-out sample.
         moved_rows: for each row that came from a revoked node, in the order of the moves, the
             table's length at the move. That restores the order of the rosters.
+        delta: that of the allowances.
     """
 
     resident_ids: list[str] = field(default_factory=list)
@@ -117,6 +124,9 @@ class ConsentTable:
     tombstones: set[bytes] = field(default_factory=set)
     sample_seed: bytes = b""
     moved_rows: dict[int, int] = field(default_factory=dict)
+    delta: float = 0.0
+    links: LinkTable = field(default_factory=LinkTable)
+    increases: IncreaseTable = field(default_factory=IncreaseTable)
 
     def __post_init__(self) -> None:
         self._scope_table = _ScopeTable(self.scopes, self["scope_index"])
@@ -140,7 +150,19 @@ class ConsentTable:
         return self.columns[column_name][: len(self)]
 
     def find_resident(self, public_key: bytes) -> int | None:
-        return self.public_keys.find_row(public_key)
+        """public_key is the resident's enrolled one, or that of any later link."""
+        row = self.links.find_row(public_key)
+        return self.public_keys.find_row(public_key) if row is None else row
+
+    def get_enrolled_key(self, public_key: bytes) -> bytes:
+        """Return the key under which the ledger keeps the requests that public_key signs."""
+        row = self.links.find_row(public_key)
+        return public_key if row is None else self.public_keys[row]
+
+    def is_replaced(self, public_key: bytes) -> bool:
+        row = self.find_resident(public_key) if self.links.links else None
+        link = None if row is None else self.links.find_current_link(row)
+        return link is not None and link.public_key != public_key
 
     def get_roster(self, node_index: int) -> dict[str, int]:
         """Return the resident index of each identifier of a node, in enrolment order."""
@@ -149,12 +171,19 @@ class ConsentTable:
     def get_rule(self, resident_index: int) -> Rule:
         scope = self._scope_table.scopes[self["scope_index"][resident_index]]
         expires_at_ms = int(self["expires_at_ms"][resident_index])
+        epsilon = float(self["epsilon_allowance"][resident_index])
+        if math.isnan(epsilon):
+            allowance = int(self["allowance"][resident_index])
+            epsilon = round(convert_rho_units_to_epsilon(allowance, self.delta), 9)
+        increase = self.increases.increases.get(resident_index)
         return Rule(
             scope.purposes,
-            float(self["epsilon_allowance"][resident_index]),
+            epsilon,
             scope.institutions,
             scope.columns,
             None if expires_at_ms == _NO_EXPIRY_MS else expires_at_ms,
+            increase.epsilon if increase else UNSET,
+            increase.due_ms if increase else UNSET,
         )
 
     def compute_consent(self, use: DataUse, time_ms: int) -> NDArray[np.bool_]:
@@ -226,20 +255,38 @@ class ConsentTable:
         if row is None:
             self.tombstones.add(public_key)
         else:
-            self["is_revoked"][row] = True
+            self.set_revocation(row, True)
             self["version"][row] += 1
+
+    def set_revocation(self, row: int, is_revoked: bool) -> None:
+        self["is_revoked"][row] = is_revoked
+        if is_revoked:
+            self.increases.set_increase(row, None)
+
+    def increase_allowances(self, time_ms: int, conversions: dict[float, int]) -> None:
+        for row, increase in self.increases.take_due_increases(time_ms, conversions).items():
+            if increase.due_ms >= self.columns["expires_at_ms"][row]:
+                self.increases.set_increase(row, None)
+                continue
+            allowance = int(self.columns["allowance"][row]) + conversions[increase.epsilon]
+            self.columns["allowance"][row] = min(allowance, MAX_ALLOWANCE_RHO_UNITS)
+            self.columns["epsilon_allowance"][row] = math.nan
 
     def grant_consent(self, public_key: bytes, grant: Grant, allowance: int) -> None:
         """Replace a resident's rule. What the resident has spent stays spent."""
         row = self.require_replaced_version(public_key, grant)
         _validate_allowance(allowance)
         self.replace_rule(row, grant.rule, allowance)
-        self["is_revoked"][row] = False
+        self.set_revocation(row, False)
         self["version"][row] += 1
 
     def replace_rule(self, row: int, rule: Rule, allowance: int) -> None:
         self._scope_table.release_scope(int(self["scope_index"][row]))
         self._write_rule(row, rule, allowance)
+        increase = None
+        if rule.yearly_epsilon is not UNSET and rule.next_increase_at_ms is not UNSET:
+            increase = Increase(rule.yearly_epsilon, rule.next_increase_at_ms)
+        self.increases.set_increase(row, increase)
 
     def require_replaced_version(self, public_key: bytes, grant: Grant) -> int:
         """Return the resident's row, or raise RejectedError."""
@@ -299,6 +346,11 @@ def validate_enrolment(batch: ResidentsEnrolled) -> None:
         and all(0 <= rule_index < len(batch.rules) for rule_index in batch.rule_indices),
         ErrorCode.INVALID,
         "the enrolment's identifiers, keys and rules do not correspond",
+    )
+    require(
+        not any(rule.yearly_epsilon for rule in batch.rules),
+        ErrorCode.INVALID,
+        "only a resident can choose a yearly increase",
     )
     for allowance in batch.allowances:
         _validate_allowance(allowance)

@@ -10,6 +10,8 @@ Rule changes: each has a position, which is its vouch number and log index. A gr
 only if it follows every known change, and ends a revocation only if its signed version has seen
 that revocation. A revocation takes effect unless a later grant of the same log is known.
 
+Links: all are kept, and the one with the latest position is valid.
+
 Erasures are final. One binds whichever node has the resident in this log.
 """
 
@@ -22,7 +24,7 @@ from numpy.typing import NDArray
 
 from choiceledger.consensus.entries import LogEntry
 from choiceledger.ledger import entries
-from choiceledger.ledger.entries import CommittedChange, ResidentHistory
+from choiceledger.ledger.entries import CommittedChange, IssuedLink, ResidentHistory
 from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.residents.consent import ConsentTable, extend_column
 from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
@@ -85,6 +87,14 @@ class HistoryTable:
             self.change_indices = self._extend_column(self.change_indices)
             self.change_indices[row] = self.last_change_index = index
 
+    def replace_link(
+        self, row: int, node_name: str, statement: entries.LinkReplaced, index: int
+    ) -> None:
+        if self._consent.find_resident(statement.public_key) is None:
+            is_revoked = bool(self._consent["is_revoked"][row])
+            details = statement.public_key, node_name, statement.time_ms, is_revoked
+            self._add_link(row, IssuedLink(self.vouch_number, index, *details), index)
+
     def record_enrolment(self, public_keys: Iterable[bytes], index: int) -> None:
         """Apply what preceded the enrolment of public_keys."""
         for public_key in public_keys:
@@ -128,10 +138,12 @@ class HistoryTable:
         revocation = read_change(entries.Revocation) if self._consent["is_revoked"][row] else None
         version = int(self._consent["version"][row])
         grant, is_erased = read_change(entries.Grant), row in self._get_node(row).erased_indices
-        return ResidentHistory(public_key, {}, version, grant, revocation, is_erased)
+        links = tuple(each.link for each in self._consent.links.list_links(row))
+        return ResidentHistory(public_key, {}, version, grant, revocation, is_erased, links)
 
     def find_returned_requests(self, public_key: bytes, index: int) -> list[ResidentRequest]:
         """Return the requests of public_key that took effect through the merge at the log index."""
+        public_key = self._consent.get_enrolled_key(public_key)
         return [
             entries.decode_resident_request(change.request.message)
             for key, change in self.returned_changes.get(public_key, {}).items()
@@ -146,6 +158,7 @@ class HistoryTable:
             bool(self._find_missing_charges(row, history))
             or any(self._find_missing_changes(row, history))
             or self._lacks_erasure(row, history)
+            or any(map(self._lacks_link, history.links))
         )
 
     def merge_histories(self, histories: Iterable[ResidentHistory], index: int) -> None:
@@ -153,12 +166,29 @@ class HistoryTable:
         for history in histories:
             if (row := self._consent.find_resident(history.public_key)) is not None:
                 self._merge_charges(row, history, index)
+                for link in filter(self._lacks_link, history.links):
+                    self._add_link(row, link, index)
                 self._merge_changes(row, history, index)
                 if self._lacks_erasure(row, history):
                     self._registry.record_erasures(self._get_node(row), [row])
                     self.record_change(history.public_key, index)
             elif self.has_effect(history):
                 self.unenrolled_histories.setdefault(history.public_key, []).append(history)
+
+    def _lacks_link(self, link: IssuedLink) -> bool:
+        is_earlier = link.vouch_number < self.vouch_number
+        return is_earlier and self._consent.find_resident(link.public_key) is None
+
+    def _add_link(self, row: int, link: IssuedLink, index: int) -> None:
+        consent, public_key = self._consent, self._consent.public_keys[row]
+        consent.links.add_link(row, link, index)
+        if link.public_key in consent.tombstones:
+            # The resident revoked with this link while the restored ledger did not know it.
+            requests = self._request_indices.pop(public_key, {})
+            requests |= self._request_indices.pop(link.public_key)
+            self._request_indices[public_key] = dict(sorted(requests.items(), key=lambda x: x[1]))
+            consent.revoke_consent(public_key)
+        self.record_change(public_key, index)
 
     def _get_node(self, row: int) -> Node:
         return self._registry.nodes[int(self._consent["node_index"][row])]
@@ -228,9 +258,9 @@ class HistoryTable:
         grant, revocation = self._find_missing_changes(row, history)
         if grant:
             consent.replace_rule(row, _decode_grant(grant).rule, grant.request.allowance_rho_units)
-            consent["is_revoked"][row] &= history.revocation is not None
+            consent.set_revocation(row, bool(consent["is_revoked"][row] and history.revocation))
         if revocation:
-            consent["is_revoked"][row] = True
+            consent.set_revocation(row, True)
         for change in filter(None, (grant, revocation)):
             key = identify_change(change.request)
             self._request_indices.setdefault(public_key, {})[key] = index
@@ -268,7 +298,7 @@ def is_well_formed(history: ResidentHistory, ledger_id: str) -> bool:
             return False
         if not (
             isinstance(request, expected_type)
-            and signed.public_key == history.public_key
+            and signed.public_key in (history.public_key, *(x.public_key for x in history.links))
             and 0 <= signed.allowance_rho_units <= MAX_ALLOWANCE_RHO_UNITS
             and (isinstance(request, entries.Revocation) or request.ledger_id == ledger_id)
         ):

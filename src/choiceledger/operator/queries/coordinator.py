@@ -13,7 +13,10 @@ from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries.outages import AbsenceRecorder
 from choiceledger.operator.queries.pipeline import LeaderContext, QueryPipeline
 from choiceledger.operator.queries.planners import PlannerError
-from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
+from choiceledger.privacy.accounting import (
+    convert_epsilon_to_rho_units,
+    convert_rho_units_to_epsilon,
+)
 from choiceledger.protocol.messages import PartialSum, QueryProgress
 
 logger = logging.getLogger(__name__)
@@ -43,7 +46,7 @@ class Coordinator:
         self._ledger = context.ledger
         self._peers = context.peers
         self._runs: dict[str, _JobRun] = {}
-        self._upgrade_index = 0
+        self._upgrade_index = self._increase_index = 0
         self._clock_report_ms = context.ledger.now_ms + _CLOCK_REPORT_INTERVAL_MS
         self._absences = AbsenceRecorder(context.ledger, context.fleet)
 
@@ -59,6 +62,7 @@ class Coordinator:
         self._upgrade_format_if_ready()
         self._absences.tick(self._peers.compute_time_ms)
         self._report_disagreeing_clocks()
+        self._increase_allowances()
         for job_id, run in list(self._runs.items()):
             if job_id in self._ledger.state.jobs.active:
                 run.pipeline.tick()
@@ -130,6 +134,16 @@ class Coordinator:
         reason = _describe_hold(job)
         if not job.is_queued and job.reason != reason:
             run.pipeline.propose_entry(entries.JobPaused(job.job_id, reason, time_ms))
+
+    def _increase_allowances(self) -> None:
+        state = self._ledger.state
+        if state.consent.increases.increases and state.applied_index >= self._increase_index:
+            time_ms = self._peers.compute_time_ms(prefers_earlier=True)
+            if time_ms and (epsilons := state.consent.increases.list_due_epsilons(time_ms)):
+                delta = state.genesis.delta
+                conversions = tuple((x, convert_epsilon_to_rho_units(x, delta)) for x in epsilons)
+                entry = entries.AllowancesIncreased(time_ms, conversions)
+                self._increase_index = self._ledger.propose(entry)
 
     def _upgrade_format_if_ready(self) -> None:
         if self._upgrade_index or self._ledger.state.format_version == entries.FORMAT_VERSION:

@@ -70,7 +70,8 @@ def _replay_histories(storage: SqliteLogStorage, genesis_hash: bytes) -> Iterato
 
     table, rows = state.histories, range(len(state.consent))
     erased_keys = map(state.consent.public_keys.__getitem__, state.registry.get_erased_rows())
-    changed_keys = {*state.request_indices, *erased_keys}
+    relinked_keys = map(state.consent.public_keys.__getitem__, state.consent.links.links)
+    changed_keys = {*state.request_indices, *erased_keys, *relinked_keys}
     copy = HistoryCopy(
         genesis_hash,
         public_keys=[*map(state.consent.public_keys.__getitem__, rows)],

@@ -18,7 +18,10 @@ from choiceledger.operator.http.documents.resident_records import (
     compute_spent_fraction,
     get_resident_index,
 )
-from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
+from choiceledger.privacy.accounting import (
+    convert_epsilon_to_rho_units,
+    convert_rho_units_to_epsilon,
+)
 
 _CUSTOM_LEVEL_TITLE = "As agreed earlier"
 
@@ -31,6 +34,7 @@ def create_choices(state: LedgerState, public_key: bytes) -> Choices:
     purposes = _create_options(form.purposes, state.known_purposes.values())
     institutions = _create_options(form.institutions, state.known_institutions.values())
     spent = int(consent["spent"][resident_index])
+    yearly_epsilon = rule.yearly_epsilon or form.typical_epsilon
     return Choices(
         rule_version=int(consent["version"][resident_index]),
         form_version=state.consent_form_version,
@@ -39,7 +43,10 @@ def create_choices(state: LedgerState, public_key: bytes) -> Choices:
         purposes=_merge_options(purposes, rule.purposes),
         institutions=_merge_options(institutions, rule.institutions or ()),
         columns=_merge_options(_create_column_options(state, node), rule.columns or ()),
-        levels=_create_level_options(form, rule.epsilon_allowance, spent, state.genesis.delta),
+        levels=_create_level_options(
+            form, rule.epsilon_allowance, yearly_epsilon, spent, state.genesis.delta
+        ),
+        yearly_epsilon=yearly_epsilon,
     )
 
 
@@ -74,7 +81,7 @@ def _merge_options(options: list[NameOption], rule_names: Sequence[str]) -> list
 
 
 def _create_level_options(
-    form: ConsentForm, current_epsilon: float, spent: int, delta: float
+    form: ConsentForm, current_epsilon: float, yearly_epsilon: float, spent: int, delta: float
 ) -> list[LevelOption]:
     levels = {
         level.epsilon_allowance: level.title
@@ -85,5 +92,9 @@ def _create_level_options(
     for epsilon, title in sorted(levels.items()):
         allowance = convert_epsilon_to_rho_units(epsilon, delta)
         spent_fraction = compute_spent_fraction(spent, allowance)
-        options.append(LevelOption(title, epsilon, allowance // typical_cost, spent_fraction))
+        total = allowance + 10 * convert_epsilon_to_rho_units(yearly_epsilon, delta)
+        later_epsilon = convert_rho_units_to_epsilon(total, delta)
+        options.append(
+            LevelOption(title, epsilon, allowance // typical_cost, spent_fraction, later_epsilon)
+        )
     return options

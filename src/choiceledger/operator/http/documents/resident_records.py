@@ -9,6 +9,7 @@ import msgspec
 
 from choiceledger.api.residents import Change, Confirmation, JobRange, ResidentRecord, Study
 from choiceledger.api.studies import create_study
+from choiceledger.api.times import format_time
 from choiceledger.ledger.entries import (
     Grant,
     ResidentSigned,
@@ -32,6 +33,25 @@ def get_resident_index(state: LedgerState, public_key: bytes) -> int:
     if resident_index is None:
         raise RejectedError(ErrorCode.UNKNOWN_RESIDENT, "no resident is enrolled with this key")
     return resident_index
+
+
+def require_current_link(state: LedgerState, public_key: bytes) -> None:
+    """The message is how a resident learns of a replacement that they did not ask for."""
+    if not state.consent.is_replaced(public_key):
+        return
+    row = get_resident_index(state, public_key)
+    keys = [each.link.public_key for each in state.consent.links.list_links(row)][::-1]
+    later = state.list_link_replacements(row)[
+        : keys.index(public_key) if public_key in keys else None
+    ]
+    renewal = "Consent had been withdrawn, and has been given again with the new link. "
+    raise RejectedError(
+        ErrorCode.LINK_REPLACED,
+        "The organization that holds the diary replaced this link on "
+        f"{format_time(later[-1].time_ms)}, so it no longer works. "
+        f"{renewal * any(each.renewal_index for each in later)}"
+        "If you did not ask for a new link, tell the consortium",
+    )
 
 
 def compute_spent_fraction(spent: int, allowance: int) -> float:
@@ -75,6 +95,9 @@ async def create_resident_record(
         earlier_job_count=job_indices.start,
         is_erased=state.registry.is_diary_erased(resident_index),
         restored_fraction=state.histories.get_returned_charge(resident_index) / max(1, allowance),
+        link_replacements=tuple(
+            state.list_link_replacements(resident_index)[:_MAX_LISTED_CHANGE_COUNT]
+        ),
     )
     studies = await _list_studies(state, resident_index, job_indices, allowance)
     return msgspec.structs.replace(record, studies=studies)
@@ -110,7 +133,7 @@ def create_confirmation(
 
 
 def _list_changes(state: LedgerState, public_key: bytes) -> Iterator[Change]:
-    indices = state.request_indices.get(public_key, {})
+    indices = state.get_requests(public_key)
     for key, index in itertools.islice(reversed(indices.items()), _MAX_LISTED_CHANGE_COUNT):
         yield Change.from_request_key(key, index)
 

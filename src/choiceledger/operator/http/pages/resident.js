@@ -20,7 +20,13 @@ import {
   showContacts,
   showRecord,
 } from "./resident_overview.js";
-import { NOTICES, createRuleSummary, describeFailure, describeIncrease } from "./resident_text.js";
+import {
+  NOTICES,
+  createRuleSummary,
+  describeFailure,
+  describeIncrease,
+  describeReplacedLink,
+} from "./resident_text.js";
 import { fillEditor, readEditor } from "./rule_editor.js";
 
 // The second tap of a double tap must not reach a button that the first one revealed.
@@ -147,7 +153,9 @@ function showSnapshot(value, error) {
   updateWithdrawal(value?.record);
   if (error) {
     const failure = error.isServiceDown ? NOTICES.service_down : NOTICES.unavailable;
-    hideRecord(error.code === "unknown_resident" ? NOTICES.unknown_resident : failure);
+    const notices = { unknown_resident: NOTICES.unknown_resident, link_replaced: describeReplacedLink(error) };
+    hideRecord(notices[error.code] ?? failure);
+    if (error.code === "link_replaced") getElement("withdraw").hidden = true;
     displayedContent = null;
     return;
   }

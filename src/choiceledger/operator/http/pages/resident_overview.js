@@ -80,6 +80,13 @@ function createChangeItem(change, client) {
   );
 }
 
+function createReplacementItem({ time_ms, was_revoked, renewal_index }) {
+  const renewal = renewal_index === null ? "" : " It was given again with the new link.";
+  const note = was_revoked ? `Your consent was withdrawn at the time.${renewal}` : "";
+  const text = `Your link was replaced on ${formatDate(time_ms, "short")}. `;
+  return createElement("li", {}, text, createElement("small", {}, note));
+}
+
 function showAllowance(record) {
   const { spent_fraction: spent, reserved_fraction: reserved } = record;
   getElement("spent").textContent = `Spent: ${formatPercent(spent)}. Left: ${formatPercent(1 - spent)}.`;
@@ -90,6 +97,10 @@ function showAllowance(record) {
   getElement("restored").textContent = record.restored_fraction
     ? `This includes ${formatShare(record.restored_fraction, "allowance")} for studies whose details ` +
       "were lost when this service was restored from a backup."
+    : "";
+  getElement("yearly-total").textContent = record.rule.yearly_epsilon
+    ? "With the yearly increases so far, your total for life is epsilon " +
+      `${formatNumber(record.rule.epsilon_allowance)}. What is spent stays spent.`
     : "";
   getElement("spent-detail").textContent =
     `Your allowance is epsilon ${formatNumber(record.rule.epsilon_allowance)} of differential ` +
@@ -119,6 +130,8 @@ export function showRecord({ record, choices }, client) {
   showAllowance(record);
   showStudies(record, choices, client);
   getElement("changes").replaceChildren(...record.changes.map((c) => createChangeItem(c, client)));
+  const replacements = record.link_replacements ?? [];
+  getElement("link-replacements").replaceChildren(...replacements.map(createReplacementItem));
   getElement("record-receipt").onclick = () =>
     requestReceipt(client.readRecord(), getElement("record-error"));
   showContacts(choices.holder);

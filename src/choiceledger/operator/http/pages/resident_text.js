@@ -81,6 +81,13 @@ export const NOTICES = {
   },
 };
 
+// The operator's message has the date, and says whether a withdrawn consent was renewed since.
+export const describeReplacedLink = (error) => ({
+  heading: "This link has been replaced",
+  text: `${error.message}.`,
+  kind: "error",
+});
+
 export const PAST_DAY_TEXT =
   "That day has passed. Choose today or a later day, or choose “Until I withdraw”.";
 
@@ -92,6 +99,9 @@ const FAILURE_TEXTS = {
   service_down:
     "We could not confirm this, because the service is down. It may or may not take effect " +
     "when the service returns. Press the button again in a few minutes: that is always safe.",
+  link_replaced:
+    "Nothing was changed, because this link has been replaced. Use your new link. If you have " +
+    "none, please tell the contacts below.",
   expired_rule: PAST_DAY_TEXT,
   too_large: "That is more than we can save. Go back and tick fewer boxes.",
 };
@@ -138,14 +148,21 @@ export function describeLevel({ study_count: count, spent_fraction: spent, epsil
 
 export const INCREASE_TEXT = "Raises your allowance, so it is less private than your present choice";
 
-// Returns null unless rule has the larger allowance.
+export const describeYearlyIncrease = (epsilon) =>
+  `Each year adds enough for one study of epsilon ${formatNumber(epsilon)}.`;
+
+// Returns null unless rule has the larger allowance, or starts a yearly increase.
 export function describeIncrease(previousRule, rule) {
   const [previous, next] = [previousRule.epsilon_allowance, rule.epsilon_allowance];
-  if (next <= previous) return null;
+  const changes = [
+    next > previous && `goes from epsilon ${formatNumber(previous)} to ${formatNumber(next)}`,
+    rule.yearly_epsilon && !previousRule.yearly_epsilon && "grows every year from now on",
+  ].filter(Boolean);
+  if (!changes.length) return null;
   return {
     heading: "This raises your privacy allowance",
     text:
-      `It goes from epsilon ${formatNumber(previous)} to ${formatNumber(next)}, so studies can learn ` +
+      `It ${changes.join(", and ")}, so studies can learn ` +
       "more about you than they can now. To keep your present allowance, go back and change it.",
     kind: "warning",
   };
@@ -167,11 +184,16 @@ export function createRuleSummary(rule, choices) {
   const describeNames = (field) => rule[field] && createNameList(rule[field], choices[field]);
   const level = choices.levels.find((each) => each.epsilon_allowance === rule.epsilon_allowance);
   const end = rule.expires_at_ms === null ? "you withdraw" : formatExpiry(rule.expires_at_ms);
+  const growth =
+    rule.yearly_epsilon &&
+    `${describeYearlyIncrease(rule.yearly_epsilon)} The next is on ${formatDate(rule.next_increase_at_ms)}. ` +
+      `Ten of them bring your total for life to epsilon ${formatNumber(level.epsilon_in_ten_years)}.`;
   return [
     ["Used for", describeNames("purposes")],
     ["Studied by", describeNames("institutions") ?? "Any approved organization"],
     ["Parts", describeNames("columns") ?? "Your whole diary"],
     ["Privacy", level.title, createElement("small", {}, describeLevel(level))],
+    ...(rule.yearly_epsilon ? [["Grows", "Every year", createElement("small", {}, growth)]] : []),
     ["How long", `Until ${end}`],
   ].map(([term, ...content]) =>
     createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, ...content)),

@@ -1,13 +1,15 @@
 // The form that edits a rule. A field that the resident leaves alone keeps its exact value.
 
 import { createElement, getElement } from "./dom.js";
-import { INCREASE_TEXT, PAST_DAY_TEXT, UNLISTED_TEXT, describeLevel } from "./resident_text.js";
+import { INCREASE_TEXT, PAST_DAY_TEXT, UNLISTED_TEXT, describeLevel, describeYearlyIncrease } from "./resident_text.js";
 
 const EMPTY_LIST_TEXTS = {
   purposes: "Tick at least one use. To allow none, cancel and withdraw your consent.",
   institutions: "Tick at least one organization, or allow any.",
   columns: "Tick at least one part, or allow your whole diary.",
 };
+
+const YEAR_MS = 365 * 86_400_000;
 
 const form = getElement("editor");
 const lastDayInput = getElement("last-day");
@@ -77,6 +79,12 @@ export function fillEditor(rule, choices, nowMs) {
     return createChoice(input, level.title, describeLevel(level), warning);
   });
   getOptionList("levels").replaceChildren(...levels);
+  const isGrowing = rule.yearly_epsilon !== undefined;
+  const yearly = { type: "radio", name: "yearly", value: choices.yearly_epsilon, checked: isGrowing };
+  getOptionList("yearly").replaceChildren(
+    createChoice({ ...yearly, value: 0, checked: !isGrowing }, "No, it stays as I set it"),
+    createChoice(yearly, "Yes, every year", describeYearlyIncrease(choices.yearly_epsilon)),
+  );
   setRestriction("institutions", rule.institutions);
   setRestriction("columns", rule.columns);
   setRestriction("expiry", rule.expires_at_ms);
@@ -89,7 +97,10 @@ export function fillEditor(rule, choices, nowMs) {
 // Returns the rule, or else shows what must be corrected and returns null.
 export function readEditor(previousRule, nowMs) {
   const values = new FormData(form);
+  const yearlyEpsilon = Number(values.get("yearly")) || undefined;
   const rule = {
+    yearly_epsilon: yearlyEpsilon,
+    next_increase_at_ms: yearlyEpsilon && (previousRule.next_increase_at_ms ?? nowMs + YEAR_MS),
     epsilon_allowance: Number(values.get("level")),
     expires_at_ms: readExpiry(previousRule.expires_at_ms, nowMs),
   };

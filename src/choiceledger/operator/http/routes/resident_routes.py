@@ -23,6 +23,7 @@ from choiceledger.api.residents import (
 )
 from choiceledger.ledger.entries import Grant, ResidentSigned, Revocation
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.ledger.residents.increases import DAY_MS, YEAR_MS
 from choiceledger.ledger.verification import verify_resident_signature
 from choiceledger.operator.http.documents.resident_choices import create_choices
 from choiceledger.operator.http.documents.resident_records import (
@@ -30,6 +31,7 @@ from choiceledger.operator.http.documents.resident_records import (
     create_confirmation,
     create_resident_record,
     get_resident_index,
+    require_current_link,
 )
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.limits.admission import RequestClass
@@ -82,9 +84,10 @@ async def _require_same_history(call: Call) -> None:
 async def grant_consent(call: Call) -> Receipt:
     signed, grant = _decode_request(call, Grant)
     state = call.service.state
-    get_resident_index(
-        state, signed.public_key
-    )  # An unenrolled key's grant must not reach the log.
+    # An unenrolled key's grant must not reach the log.
+    get_resident_index(state, signed.public_key)
+    if (grant.rule.next_increase_at_ms or 0) > call.service.get_time_ms() + YEAR_MS + DAY_MS:
+        raise HttpError(HttpErrorCode.BAD_REQUEST, "next_increase_at_ms is over a year ahead")
     allowance = convert_epsilon_to_rho_units(grant.rule.epsilon_allowance, state.genesis.delta)
     return await _commit_request(call, signed, grant, allowance)
 
@@ -111,6 +114,7 @@ def _authenticate_read(call: Call) -> bytes:
     """Return the public key that signed the request."""
     signed, request = _decode_request(call, RecordRequest)
     _verify_signature(signed.public_key, signed.message, signed.signature)
+    require_current_link(call.service.state, signed.public_key)
     time_ms = call.service.get_time_ms()
     require(
         abs(request.time_ms - time_ms) <= _MAX_REQUEST_AGE_MS,
@@ -139,6 +143,7 @@ async def _commit_request(
 ) -> Receipt:
     service = call.service
     _verify_signature(signed.public_key, signed.message, signed.signature)
+    require_current_link(service.state, signed.public_key)
     commit_index = _find_commit_index(service, signed, request)
     if commit_index is None:
         if isinstance(request, Grant):  # Its route has a read barrier.
@@ -156,7 +161,7 @@ def _find_commit_index(
     service: HttpService, signed: SignedRequest, request: Revocation | Grant
 ) -> int | None:
     """Return the index at which request has already taken effect, if any."""
-    indices = service.state.request_indices.get(signed.public_key, {})
+    indices = service.state.get_requests(signed.public_key)
     return indices.get((type(request).__name__, request.request_id))
 
 
@@ -186,7 +191,8 @@ def _classify_call(
     regular: RequestClass, surplus: RequestClass, unenrolled: RequestClass, call: Call
 ) -> RequestClass:
     signed = call.decode_body(SignedRequest)
-    if call.service.state.consent.find_resident(signed.public_key) is None:
+    consent = call.service.state.consent
+    if consent.find_resident(signed.public_key) is None or consent.is_replaced(signed.public_key):
         return unenrolled
     # Otherwise anyone who knows a public key could use up that resident's rate.
     _verify_signature(signed.public_key, signed.message, signed.signature)
