@@ -79,7 +79,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
     def get_limits(self) -> api.LimitsDocument:
         return self._request("GET", api.LIMITS_PATH, api.LimitsDocument)
 
-    def change_limits(self, **changes: int) -> api.LimitsDocument:
+    def change_limits(self, **changes: float) -> api.LimitsDocument:
         """Replace the given fields of JobLimits. Started jobs continue, at their minimum charge."""
         current = self.get_limits().limits
         limits = msgspec.structs.replace(current, **changes)

@@ -430,6 +430,7 @@ class JobLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         minimum_charge_rho_units: the least that a job costs a resident whom it includes at all.
         search_quorum_percent: the quorum_percent of search queries. 100 waits for every live node.
         queries_in_flight: the most queries that one job may have open or sealed.
+        default_cap_epsilon: the cap of a job that states no epsilon. Operators apply it.
     """
 
     started_jobs_per_researcher: Annotated[int, msgspec.Meta(ge=1, le=MAX_STARTED_JOB_COUNT)] = 4
@@ -440,6 +441,7 @@ class JobLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ] = MINIMUM_CHARGE_RHO_UNITS
     search_quorum_percent: Annotated[int, msgspec.Meta(ge=50, le=100)] = 90
     queries_in_flight: Annotated[int, msgspec.Meta(ge=1, le=MAX_QUERIES_IN_FLIGHT)] = 16
+    default_cap_epsilon: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 1.5
 
 
 class JobLimitsSet(_Record, frozen=True):

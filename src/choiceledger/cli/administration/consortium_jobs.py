@@ -49,6 +49,12 @@ def cancel_command(administrator: "Administrator", job_id: str, reason: str, as_
     type=int,
     help="Per job, 1 to 16: how many independent queries may overlap.",
 )
+@click.option(
+    "--default-cap",
+    type=FiniteRange(0.05, 1e9),
+    metavar="EPSILON",
+    help="The most that a job may spend if it states no epsilon.",
+)
 @pass_administrator
 def limits_command(
     administrator: "Administrator",
@@ -58,6 +64,7 @@ def limits_command(
     minimum_epsilon: float | None,
     search_quorum: int | None,
     queries_in_flight: int | None,
+    default_cap: float | None,
     as_json: bool,
 ) -> None:
     """Show or change the limits on jobs. Needs an administrator's credentials."""
@@ -69,6 +76,7 @@ def limits_command(
         "minimum_charge_rho_units": _convert_minimum_charge(minimum_epsilon, current.delta),
         "search_quorum_percent": search_quorum,
         "queries_in_flight": queries_in_flight,
+        "default_cap_epsilon": default_cap,
     }
     if changes := {name: value for name, value in values.items() if value is not None}:
         current = administrator.change_limits(**changes)
@@ -82,6 +90,7 @@ def limits_command(
         ),
         "search_quorum": limits.search_quorum_percent,
         "queries_in_flight": limits.queries_in_flight,
+        "default_cap": limits.default_cap_epsilon,
     }
     lines = [f"{name.replace('_', '-'):17} {value:.4g}" for name, value in document.items()]
     print_result(document, "\n".join(lines), as_json)
