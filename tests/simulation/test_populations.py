@@ -31,6 +31,7 @@ SMALL_SPEC = replace(PRESETS["town"], resident_count=200, node_count=6, trip_cou
         ("town", 20_000, 40, 600_000, 12, 4),
         ("city", 50_000, 250, 7_500_000, 40, 11),
         ("metro", 400_000, 2_000, 60_000_000, 40, 11),
+        ("consortium", 1_000_000, 2_000, 150_000_000, 40, 120),
     ],
 )
 def test_preset_sizes(name, resident_count, node_count, trip_count, parameter_count, ratio):

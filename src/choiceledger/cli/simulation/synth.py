@@ -21,7 +21,9 @@ def _parse_node_range(
 
 
 @click.command("synth")
-@click.option("--preset", type=click.Choice(["town", "city", "metro", "phone"]), required=True)
+@click.option(
+    "--preset", type=click.Choice(["town", "city", "metro", "consortium", "phone"]), required=True
+)
 @click.option(
     "--output",
     "output_directory",
@@ -38,7 +40,7 @@ def _parse_node_range(
 )
 @click.option(
     "--largest-node-ratio",
-    type=click.IntRange(1, 100),
+    type=click.IntRange(1, 120),
     help="The largest node's residents over the mean, as nearly as the node count allows.  "
     "[default: the preset's]",
 )

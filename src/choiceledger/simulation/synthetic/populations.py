@@ -77,6 +77,9 @@ PRESETS = {
     "metro": PopulationSpec(
         CITY_MODEL, 400_000, 2_000, 60_000_000, epsilon=1.0, largest_node_ratio=11
     ),
+    "consortium": PopulationSpec(
+        CITY_MODEL, 1_000_000, 2_000, 150_000_000, epsilon=1.0, largest_node_ratio=120
+    ),
     # The allowances of 99% of its residents then cover a whole study at epsilon 3.
     "phone": PopulationSpec(PHONE_MODEL, 50_000, 50, 2_000_000, epsilon=1.25),
 }
