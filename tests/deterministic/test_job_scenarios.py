@@ -3,7 +3,7 @@
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs.job_table import ABANDONED_QUERY_BURST_COUNT
+from choiceledger.ledger.jobs.rate_limit import ABANDONED_QUERY_BURST_COUNT
 from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ArchiveReply, SnapshotReply

@@ -6,8 +6,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from choiceledger.ledger import entries, formats
+from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
+from choiceledger.ledger.legacy import formats
 from choiceledger.operator import commands, core, peers
 from choiceledger.operator.messages import ForwardedCommand, PeerHeartbeat
 from choiceledger.operator.queries import planners

@@ -123,6 +123,10 @@ def test_every_public_attribute_of_the_state_is_stored_or_derived(ledger):
             "archive",
             "funding",
             "budgets",
+            "rate_limit",
+            "queue",
+            "statements",
+            "rules",
             "diary_versions",
         }
 

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.downgrades import downgrade_entry
+from choiceledger.ledger.legacy.downgrades import downgrade_entry
 
 PAUSE = entries.JobPaused("job", "reason", 5)
 LIMITS = entries.OutageLimits(40)

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs.job_table import (
+from choiceledger.ledger.jobs.rate_limit import (
     ABANDONED_QUERY_BURST_COUNT,
     ABANDONED_QUERY_INTERVAL_MS,
 )

@@ -4,7 +4,6 @@ import pytest
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
-from choiceledger.ledger.verification import validate_node_statement
 from tests.ledger.harness import CERTIFICATES, NODE_SIZE, Ledger, get_key
 
 
@@ -99,9 +98,9 @@ def test_move_waits_for_the_queries_that_may_include_the_resident():
     replace_first_node(ledger)
     entry = entries.NodeSigned("node-2", entries.encode_entry(create_move([0])), b"")
     with pytest.raises(RejectedError, match="still open"):
-        validate_node_statement(ledger.state, entry)
+        ledger.state.statements.validate_statement(entry)
     ledger.commit_entry(entries.QueryAbandoned(index, ""))
-    validate_node_statement(ledger.state, entry)
+    ledger.state.statements.validate_statement(entry)
 
 
 def test_running_node_that_takes_over_more_residents_keeps_its_import_counter():

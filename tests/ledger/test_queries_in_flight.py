@@ -7,7 +7,7 @@ import pytest
 from choiceledger.consensus.entries import Membership
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import encode_indices
-from choiceledger.ledger.jobs.job_table import ABANDONED_QUERY_INTERVAL_MS
+from choiceledger.ledger.jobs.rate_limit import ABANDONED_QUERY_INTERVAL_MS
 from choiceledger.ledger.outcomes import ErrorCode
 from tests.ledger.harness import CERTIFICATES, MEMBERS, Ledger
 

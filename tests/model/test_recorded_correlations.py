@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from choiceledger.estimation.task import FitTask
-from choiceledger.ledger.formats import get_format_rules
+from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.http.documents.job_documents import get_model_text

@@ -7,7 +7,8 @@ import msgspec
 import pytest
 
 from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Membership, create_entry
-from choiceledger.ledger import entries, formats
+from choiceledger.ledger import entries
+from choiceledger.ledger.legacy import formats
 from choiceledger.ledger.state import LedgerState
 from tests.ledger.harness import MEMBERS
 from tests.release.random_ledgers import MINIMUM_CHARGE, observe_state

@@ -5,6 +5,7 @@ capital letters. Folding only the ranges below, which Unicode 14 assigns through
 """
 
 import re
+from collections.abc import Iterable
 
 _FOLDED_RANGES = (
     "41-376 37F-37F 386-38A 38C-38C 38E-3A1 3A3-52E 531-556 587-587 10A0-10C5 10C7-10C7 10CD-10CD "
@@ -27,3 +28,8 @@ def fold_name(name: str, has_fixed_folding: bool) -> str:
 
 def fold_names(names: tuple[str, ...], has_fixed_folding: bool) -> frozenset[str]:
     return frozenset(fold_name(name, has_fixed_folding) for name in names)
+
+
+def record_names(known_names: dict[str, str], names: Iterable[str]) -> None:
+    for name in filter(None, names):
+        known_names.setdefault(fold_name(name, has_fixed_folding=True), name)

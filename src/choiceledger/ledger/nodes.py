@@ -1,6 +1,5 @@
 """The registry of data nodes, their mask sessions and the operator keys that sessions use."""
 
-import itertools
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -17,7 +16,7 @@ from choiceledger.ledger.entries import (
     NodeSessionStarted,
     OperatorKeyPublished,
 )
-from choiceledger.ledger.formats import FormatRules
+from choiceledger.ledger.legacy.formats import FormatRules
 from choiceledger.ledger.outcomes import ErrorCode, require
 
 # Privacy holds while at most one in this many counted nodes reveals its noise.
@@ -84,7 +83,6 @@ class NodeRegistry:
             until the operator has published one.
         key_version: the log index at which operator_keys last changed.
         session_revision: a counter that advances whenever sessions changes or residents move.
-        counts_revoked_nodes: whether revoked nodes raise the collusion bound, as in format 1.
         suspended_nodes: the indices of the nodes that new jobs leave out.
         absence_times_ms: by node index, since when the ledger has listed a node as absent.
         location_revision: a counter that advances with each revocation, move and erased copy.
@@ -100,7 +98,6 @@ class NodeRegistry:
     operator_keys: dict[str, bytes] = field(default_factory=dict)
     key_version: int = 0
     session_revision: int = 0
-    counts_revoked_nodes: bool = False
     absence_times_ms: dict[int, int] = field(default_factory=dict)
     location_revision: int = 0
     moves: list[tuple[int, tuple[int, ...]]] = field(default_factory=list)
@@ -119,17 +116,12 @@ class NodeRegistry:
         for node in self.nodes:
             node.column_names = self._schemas.setdefault(node.column_names, node.column_names)
         self._availability: dict[tuple[str, ...], NDArray[np.int8]] = {}
-        self._has_fixed_folding = self._requires_diaries = self._expects_revoked_nodes = True
-        self._retains_diary_versions = True
+        self.rules = FormatRules()
         self._erased_rows: NDArray[np.intp] | None = None
         self._max_diary_index = max((node.diary_index for node in self.nodes), default=0)
 
     def set_rules(self, rules: FormatRules) -> None:
-        self.counts_revoked_nodes = rules.counts_revoked_nodes
-        self._has_fixed_folding, self._availability = rules.has_fixed_folding, {}
-        self._requires_diaries = rules.requires_diaries
-        self._expects_revoked_nodes = rules.declares_moves
-        self._retains_diary_versions = rules.retains_diary_versions
+        self.rules, self._availability = rules, {}
 
     @property
     def diary_version(self) -> int:
@@ -155,15 +147,12 @@ class NodeRegistry:
             return None
         return np.array([node.diary_index > index for node in self.nodes])
 
-    def list_moved_rows(self, index: int) -> list[int]:
-        """Return the residents who moved after the log index. Their diaries may have changed."""
-        later_moves = itertools.takewhile(lambda move: move[0] > index, reversed(self.moves))
-        return [row for _, rows in later_moves for row in rows]
-
     @property
     def counted_node_count(self) -> int:
         """The nodes in service. A revoked node has no session, so it adds no noise to reveal."""
-        return len(self.nodes) - (0 if self.counts_revoked_nodes else self._revoked_node_count)
+        return len(self.nodes) - (
+            0 if self.rules.counts_revoked_nodes else self._revoked_node_count
+        )
 
     @property
     def collusion_bound(self) -> int:
@@ -178,7 +167,9 @@ class NodeRegistry:
         """Return those of column_names that no node holds."""
         known = frozenset[str]().union(*{node.column_names for node in self.nodes})
         return [
-            name for name in column_names if fold_name(name, self._has_fixed_folding) not in known
+            name
+            for name in column_names
+            if fold_name(name, self.rules.has_fixed_folding) not in known
         ]
 
     def get_node_availability(self, column_names: tuple[str, ...]) -> NDArray[np.int8]:
@@ -189,13 +180,13 @@ class NodeRegistry:
         if column_names not in self._availability:
             if len(self._availability) >= _MAX_CACHED_COLUMN_SET_COUNT:
                 self._availability.clear()
-            required = fold_names(column_names, self._has_fixed_folding)
+            required = fold_names(column_names, self.rules.has_fixed_folding)
             unusable = {schema for schema in self._schemas if schema and not required <= schema}
-            if self._requires_diaries:
+            if self.rules.requires_diaries:
                 unusable.add(frozenset())
             availability = np.full(len(self.nodes), NodeAvailability.USABLE, np.int8)
             for node in self.nodes:
-                if node.is_revoked and not self._expects_revoked_nodes:
+                if node.is_revoked and not self.rules.declares_moves:
                     availability[node.index] = NodeAvailability.REVOKED
                 elif node.column_names in unusable:
                     availability[node.index] = NodeAvailability.LACKS_COLUMN
@@ -212,7 +203,7 @@ class NodeRegistry:
             index
             for index, absent_ms in self.absence_times_ms.items()
             if absent_ms < oldest_ms
-            and not (self._expects_revoked_nodes and self.nodes[index].is_revoked)
+            and not (self.rules.declares_moves and self.nodes[index].is_revoked)
         )
 
     def count_expected_nodes(self, excluded_nodes: BitMap) -> int:
@@ -282,7 +273,7 @@ class NodeRegistry:
                 self.location_revision += 1
 
     def record_move(self, node: Node, source: Node, rows: Iterable[int], index: int) -> None:
-        if self._expects_revoked_nodes:
+        if self.rules.declares_moves:
             self.retired_rows -= (moved_rows := BitMap(rows))
             self.erased_copy_rows -= moved_rows
             node.diary_index = self._max_diary_index = index
@@ -301,13 +292,13 @@ class NodeRegistry:
         )
         if statement.import_counter > node.import_counter and not statement.keeps_diaries:
             node.diary_index = self._max_diary_index = index
-            if self._retains_diary_versions and node.last_session_index:
+            if self.rules.retains_diary_versions and node.last_session_index:
                 # A twin process may hold the session, and would answer from the previous store.
                 node.last_session_index = index
                 self.sessions.pop(node.index, None)
                 self.session_revision += 1
         node.import_counter = statement.import_counter
-        schema = fold_names(statement.column_names, self._has_fixed_folding)
+        schema = fold_names(statement.column_names, self.rules.has_fixed_folding)
         node.column_names = self._schemas.setdefault(schema, schema)
         self._availability.clear()
 

@@ -10,9 +10,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import assert_never
 
-import numpy as np
-from pyroaring import BitMap
-
 from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.consensus.vouching import is_restored_term
 from choiceledger.dictionary.narrowing import find_narrowed_columns
@@ -20,18 +17,22 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.unit_history import UnitHistory
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
-from choiceledger.ledger.case_folding import fold_name
+from choiceledger.ledger.case_folding import record_names
 from choiceledger.ledger.faults import FaultTable
-from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.jobs.diary_versions import DiaryVersions
 from choiceledger.ledger.jobs.job_table import JobTable
 from choiceledger.ledger.jobs.query_table import QueryTable
+from choiceledger.ledger.jobs.queue import JobQueue
+from choiceledger.ledger.jobs.rate_limit import RateLimit
 from choiceledger.ledger.jobs.records import Job, JobState, Query
-from choiceledger.ledger.nodes import DeclaredMove, Node, NodeRegistry
+from choiceledger.ledger.legacy.formats import get_format_rules
+from choiceledger.ledger.legacy.jobs import LegacyQueryTable, LegacyQueue, LegacyRateLimit
+from choiceledger.ledger.node_statements import NodeStatements
+from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.requests import RequestTable, identify_request
-from choiceledger.ledger.residents import moves
 from choiceledger.ledger.residents.consent import ConsentTable
+from choiceledger.ledger.residents.funding import Funding
 from choiceledger.ledger.residents.links import LinkReplacement
 from choiceledger.ledger.residents.resident_histories import HistoryTable, is_well_formed
 from choiceledger.transport.decoding import DECODE_ERRORS
@@ -93,11 +94,11 @@ class LedgerState:
     faults: FaultTable = field(default_factory=FaultTable)
 
     def __post_init__(self) -> None:
-        self._set_format_version(self.format_version)
         self.jobs.attach_tables(self.consent, self.registry)
+        self._set_format_version(self.format_version)
         self.histories.attach_tables(self.consent, self.registry, self.request_indices)
-        self._queries = QueryTable(self.jobs, self.consent, self.registry)
         self.diary_versions = DiaryVersions(self.jobs, self.consent)
+        self.statements = NodeStatements(self)
 
     @property
     def vouch_count(self) -> int:
@@ -128,7 +129,7 @@ class LedgerState:
             and self.jobs.is_taken(entry.job_id, entry.researcher)
         ):
             self.requests.record_outcome(*request, outcome)
-        if get_format_rules(self.format_version).has_decision_digest:
+        if self.registry.rules.has_decision_digest:
             self._record_decision(entry, outcome)
         return outcome
 
@@ -160,26 +161,8 @@ class LedgerState:
             for link, index in reversed(self.consent.links.list_links(row))
         ]
 
-    def validate_link(self, node: Node, statement: entries.LinkReplaced) -> int:
-        """Return the resident's row, or raise RejectedError. A repetition is valid."""
-        self._require_format_5("replace a link")
-        row = self.consent.get_roster(node.index).get(statement.resident_id)
-        if row is None:
-            message = f"node {node.name!r} has not enrolled a resident {statement.resident_id!r}"
-            raise RejectedError(ErrorCode.UNKNOWN_RESIDENT, message)
-        current, key = self.consent.links.find_current_link(row), statement.public_key
-        if current is None or current.public_key != key:
-            require(
-                self.consent.find_resident(key) is None
-                and key not in self.consent.tombstones
-                and (current is None or current.time_ms < statement.time_ms),
-                ErrorCode.STALE,
-                "the link's key is not new, or a later link has been issued; repeat the command",
-            )
-        return row
-
     def validate_histories(self, histories: Iterable[entries.ResidentHistory]) -> None:
-        self._require_format_5("take back the consent changes and charges that a vouch has lost")
+        self.require_format_5("take back the consent changes and charges that a vouch has lost")
         require(
             all(is_well_formed(each, self.genesis_hash.hex()) for each in histories),
             ErrorCode.INVALID,
@@ -193,46 +176,8 @@ class LedgerState:
             "the grant is addressed to another ledger",
         )
         if grant.rule.yearly_epsilon:
-            self._require_format_5("increase an allowance yearly")
+            self.require_format_5("increase an allowance yearly")
         self.consent.require_replaced_version(public_key, grant)
-
-    def require_moves(self) -> None:
-        require(
-            get_format_rules(self.format_version).moves_residents,
-            ErrorCode.INVALID,
-            f"format version {self.format_version} does not move residents",
-        )
-
-    def validate_move(self, node: Node, statement: entries.ResidentsMoved) -> list[int]:
-        """Return the residents that statement moves to node, or raise RejectedError."""
-        self.require_moves()
-        require(
-            not get_format_rules(self.format_version).declares_moves,
-            ErrorCode.FORBIDDEN,
-            f"node {node.name!r} must be upgraded before it takes over residents",
-        )
-        rows = moves.list_movable_rows(self.consent, self.registry, node, statement)
-        # A seal must find its residents on the nodes that they had when its query opened.
-        indices = np.array(rows, np.intp)
-        queries = (query for job in self.jobs.active.values() for query in job.unsealed_queries)
-        require(
-            not any(each.eligible[indices[indices < len(each.eligible)]].any() for each in queries),
-            ErrorCode.REFUSED,
-            "a query from before the revocation of these residents' earlier node is still open",
-        )
-        return rows
-
-    def require_declared_moves(self) -> None:
-        require(
-            get_format_rules(self.format_version).declares_moves,
-            ErrorCode.INVALID,
-            f"format version {self.format_version} has no declared moves or diary versions",
-        )
-
-    def validate_acceptance(self, node: Node, statement: entries.MoveAccepted) -> BitMap:
-        """Return the residents that statement moves to node, or raise RejectedError."""
-        self.require_declared_moves()
-        return moves.list_accepted_rows(self.consent, self.registry, node, statement)
 
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
@@ -249,7 +194,7 @@ class LedgerState:
             f"the credential of {name!r} is revoked",
         )
 
-    def _require_format_5(self, action: str) -> None:
+    def require_format_5(self, action: str) -> None:
         require(
             self.format_version >= 5,
             ErrorCode.UPGRADE_REQUIRED,
@@ -277,13 +222,13 @@ class LedgerState:
             return Outcome(index, error.code, str(error))
         except DECODE_ERRORS as error:
             return Outcome(index, ErrorCode.INVALID, f"malformed signed message: {error}")
-        self.jobs.finish_entry(self.applied_hash)
+        self.jobs.finish_entry(self.applied_hash, self.queue.start_queued_jobs)
         return outcome
 
     def _apply_payload(self, entry: entries.Entry) -> int:
         """Return the index at which entry took effect."""
         index = self.applied_index
-        change_index = index if get_format_rules(self.format_version).records_change_indices else 0
+        change_index = index if self.registry.rules.records_change_indices else 0
         match entry:
             case entries.QueryOpened():
                 self._queries.open_query(entry, index, self.applied_hash)
@@ -302,9 +247,9 @@ class LedgerState:
                 self.consent.increase_allowances(entry.time_ms, dict(entry.conversions))
             case entries.HistoriesMerged():
                 self.require_valid_credential(entry.administrator)
-                self._merge_histories(entry.histories)
+                self.merge_histories(entry.histories)
             case entries.NodeSigned():
-                self._apply_node_statement(entry)
+                self.statements.apply_statement(entry)
             case entries.NodeRegistered():
                 name = read_identity(entry.certificate).name
                 self.require_valid_credential(name)
@@ -333,9 +278,9 @@ class LedgerState:
             case entries.AbsentNodesListed():
                 self.registry.record_absences(entry)
             case entries.MoveDeclared():
-                self._declare_move(entry)
+                self.statements.declare_move(entry)
             case entries.ResidentsRetired():
-                self.registry.retired_rows |= self._select_residents(entry, entry.node_name)
+                self.statements.retire_residents(entry)
             case entries.RollbackDetected():
                 self._record_rollback()
             case entries.FaultRecorded():
@@ -383,16 +328,16 @@ class LedgerState:
             ErrorCode.STALE,
             f"the ledger has format version {self.format_version} already",
         )
-        had_declared_moves = get_format_rules(self.format_version).declares_moves
+        had_declared_moves = self.registry.rules.declares_moves
+        for job in list(self.jobs.active.values()):
+            reason = "the consortium was upgraded while the job was active; submit it again"
+            self.jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
         self._set_format_version(entry.format_version)
-        if get_format_rules(self.format_version).declares_moves and not had_declared_moves:
+        if self.registry.rules.declares_moves and not had_declared_moves:
             # Until now, a node's revocation also retired its residents.
             for node in filter(lambda node: node.is_revoked, self.registry.nodes):
                 self.registry.retired_rows.update(self.consent.get_roster(node.index).values())
             self.registry.location_revision += 1
-        for job in list(self.jobs.active.values()):
-            reason = "the consortium was upgraded while the job was active; submit it again"
-            self.jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
 
     def _set_format_version(self, format_version: int) -> None:
         if format_version > entries.FORMAT_VERSION:
@@ -404,6 +349,12 @@ class LedgerState:
         rules = get_format_rules(format_version)
         self.registry.set_rules(rules)
         self.consent.set_case_folding(rules.has_fixed_folding)
+        is_legacy, tables = format_version < entries.FORMAT_VERSION, (self.consent, self.registry)
+        rate_limit_type = RateLimit if rules.takes_token_at_opening else LegacyRateLimit
+        self.jobs.set_rules(Funding(*tables), rate_limit_type(self.jobs.refill_times_ms))
+        self.queue = (LegacyQueue if is_legacy else JobQueue)(self.jobs, *tables)
+        query_table_type = LegacyQueryTable if is_legacy else QueryTable
+        self._queries = query_table_type(self.jobs, self.queue, *tables)
 
     def _publish_dictionary(self, entry: entries.DictionaryPublished) -> None:
         self.require_valid_credential(entry.administrator)
@@ -424,9 +375,9 @@ class LedgerState:
 
     def _submit_job(self, entry: entries.JobSubmitted) -> int:
         self.require_valid_credential(entry.researcher)
-        index = self.jobs.submit_job(entry, self.applied_index, self.format_version)
-        _record_names(self.known_purposes, [entry.purpose])
-        _record_names(self.known_institutions, [entry.institution])
+        index = self.queue.submit_job(entry, self.applied_index, self.format_version)
+        record_names(self.known_purposes, [entry.purpose])
+        record_names(self.known_institutions, [entry.institution])
         return index
 
     def _record_vouch(self, number: int, term: int) -> None:
@@ -487,39 +438,6 @@ class LedgerState:
                     job, JobState.CANCELLED, reason, entry.time_ms or job.updated_at_ms
                 )
 
-    def _select_residents(
-        self, entry: entries.MoveDeclared | entries.ResidentsRetired, node_name: str
-    ) -> BitMap:
-        self.require_declared_moves()
-        self.require_valid_credential(entry.administrator)
-        source = moves.get_revoked_node(self.registry, node_name)
-        return moves.decode_source_rows(self.consent, source, entry.resident_indices)
-
-    def _declare_move(self, entry: entries.MoveDeclared) -> None:
-        rows, nodes = self._select_residents(entry, entry.source_name), self.registry.nodes_by_name
-        self.require_valid_credential(entry.target_name)
-        if target := nodes.get(entry.target_name):
-            moves.require_free_ids(self.consent, target, rows)
-        move = DeclaredMove(nodes[entry.source_name].index, entry.target_name, rows)
-        self.registry.declare_move(move, self.applied_index)
-
-    def _accept_move(self, node: Node, statement: entries.MoveAccepted) -> None:
-        rows = self.validate_acceptance(node, statement)
-        source = self.registry.nodes[statement.source_index]
-        assigned = moves.list_assigned_rows(
-            self.consent, self.registry, source, statement.move_index
-        )
-        self.registry.erased_copy_rows |= assigned - rows
-        move = self.registry.declared_moves.pop(statement.move_index, None)
-        self.diary_versions.record_move(node, source, rows, is_rename=move is None)
-        if move is None and source.index in self.registry.suspended_nodes:
-            self.registry.set_suspension(node.name, True)  # It holds the same diaries.
-        self._move_residents(node, source, list(rows))
-
-    def _move_residents(self, node: Node, source: Node, rows: list[int]) -> None:
-        self.consent.move_residents(rows, source.index, node.index)
-        self.registry.record_move(node, source, rows, self.applied_index)
-
     def _apply_resident_request(self, entry: entries.ResidentSigned) -> int:
         request = entries.decode_resident_request(entry.message)
         require(
@@ -541,58 +459,9 @@ class LedgerState:
             self.histories.record_change(entry.public_key, self.applied_index)
         return indices[request_key]
 
-    def _merge_histories(self, histories: tuple[entries.ResidentHistory, ...]) -> None:
+    def merge_histories(self, histories: tuple[entries.ResidentHistory, ...]) -> None:
         self.validate_histories(histories)
         self.histories.merge_histories(histories, self.applied_index)
-
-    def _apply_node_statement(self, entry: entries.NodeSigned) -> None:
-        node = self.get_node(entry.node_name)
-        match statement := entries.decode_node_statement(entry.message):
-            case entries.NodeSessionStarted():
-                self.registry.start_session(node, statement, self.applied_index)
-            case entries.LinkReplaced():
-                row = self.validate_link(node, statement)
-                self.histories.replace_link(row, node.name, statement, self.applied_index)
-            case entries.HistoriesReturned():
-                self._merge_histories(statement.histories)
-            case entries.ResidentsEnrolled():
-                self.consent.enrol_residents(node.index, statement)
-                self.histories.record_enrolment(statement.public_keys, self.applied_index)
-                for rule in statement.rules:
-                    _record_names(self.known_purposes, rule.purposes)
-                    _record_names(self.known_institutions, rule.institutions or ())
-            case entries.ResidentsMoved():
-                if rows := self.validate_move(node, statement):
-                    self._move_residents(node, self.registry.nodes[statement.source_index], rows)
-            case entries.MoveAccepted():
-                self._accept_move(node, statement)
-            case entries.DiaryVersionLost():
-                self.require_declared_moves()
-                self.diary_versions.record_loss(node, statement.import_counter)
-            case entries.CopiesErased():
-                self.require_moves()
-                copies = map(self.consent.find_resident, statement.public_keys)
-                self.registry.record_erased_copies(node, (row for row in copies if row is not None))
-            case entries.DiariesImported():
-                is_counted = get_format_rules(self.format_version).fixes_population
-                require(
-                    is_counted or not statement.keeps_diaries,
-                    ErrorCode.INVALID,
-                    f"format version {self.format_version} has no keeps_diaries",
-                )
-                self.diary_versions.record_import(node, statement)
-                self.registry.record_import(node, statement, is_counted * self.applied_index)
-            case entries.DiariesErased():
-                require(
-                    get_format_rules(self.format_version).records_erasures,
-                    ErrorCode.INVALID,
-                    f"format version {self.format_version} does not record erasures",
-                )
-                roster = self.consent.get_roster(node.index)
-                rows = [roster[each] for each in statement.resident_ids if each in roster]
-                self.registry.record_erasures(node, rows)
-                for row in rows:
-                    self.histories.record_change(self.consent.public_keys[row], self.applied_index)
 
 
 def _require_version(document_name: str, replaces_version: int, current_version: int) -> None:
@@ -602,8 +471,3 @@ def _require_version(document_name: str, replaces_version: int, current_version:
         f"the {document_name} replaces version {replaces_version}, "
         f"but the current one is {current_version}",
     )
-
-
-def _record_names(known_names: dict[str, str], names: Iterable[str]) -> None:
-    for name in filter(None, names):
-        known_names.setdefault(fold_name(name, has_fixed_folding=True), name)

@@ -10,7 +10,6 @@ from nacl.signing import VerifyKey
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
-from choiceledger.ledger.residents.consent import validate_enrolment
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.transport.decoding import DECODE_ERRORS
@@ -54,32 +53,6 @@ def verify_entry(state: LedgerState, entry: entries.Entry) -> None:
         raise
     except (ChoiceLedgerError, *DECODE_ERRORS) as error:
         raise RejectedError(ErrorCode.INVALID, str(error)) from error
-
-
-def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> None:
-    """Raise RejectedError if the state machine could call the verified statement invalid."""
-    statement, registry = entries.decode_node_statement(entry.message), state.registry
-    if isinstance(statement, entries.ResidentsEnrolled):
-        validate_enrolment(statement)
-    elif isinstance(statement, entries.HistoriesReturned):
-        state.validate_histories(statement.histories)
-    elif isinstance(statement, entries.ResidentsMoved):
-        state.validate_move(state.get_node(entry.node_name), statement)
-    elif isinstance(statement, entries.MoveAccepted):
-        state.validate_acceptance(state.get_node(entry.node_name), statement)
-    elif isinstance(statement, entries.DiaryVersionLost):
-        state.require_declared_moves()
-    elif isinstance(statement, entries.LinkReplaced):
-        state.validate_link(state.get_node(entry.node_name), statement)
-    elif isinstance(statement, entries.CopiesErased):
-        state.require_moves()
-    elif isinstance(statement, entries.NodeSessionStarted):
-        require(
-            (statement.key_version, len(statement.sealed_keys))
-            == (registry.key_version, len(registry.operator_keys)),
-            ErrorCode.STALE,
-            f"the session of node {entry.node_name} is not sealed to the current operator keys",
-        )
 
 
 def is_redundant_return(state: LedgerState, entry: entries.NodeSigned) -> bool:

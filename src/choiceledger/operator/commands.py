@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from typing import cast
 
 from choiceledger.consensus.membership import MembershipError, require_connected_majority
-from choiceledger.ledger.downgrades import downgrade_entry
 from choiceledger.ledger.entries import (
     FORMAT_VERSION,
     CredentialRevoked,
@@ -18,6 +17,7 @@ from choiceledger.ledger.entries import (
     JobSubmitted,
     OutageLimitsSet,
 )
+from choiceledger.ledger.legacy.downgrades import downgrade_entry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback

@@ -9,9 +9,9 @@ from choiceledger.consensus.replica import Replica
 from choiceledger.consensus.state import Send
 from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.checkpoints import Checkpoint
-from choiceledger.ledger.downgrades import downgrade_entry
 from choiceledger.ledger.entries import MAX_ENTRY_BYTES, Entry, encode_entry
 from choiceledger.ledger.jobs.archive import JobArchive
+from choiceledger.ledger.legacy.downgrades import downgrade_entry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.revocations import RevocationScanner

@@ -9,7 +9,7 @@ import hashlib
 import msgspec
 import numpy as np
 
-from choiceledger.ledger.formats import get_format_rules
+from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.ledger.state import LedgerState
 
 _CONSENT_COLUMNS = "node_index", "version", "is_revoked", "expires_at_ms", "allowance", "spent"

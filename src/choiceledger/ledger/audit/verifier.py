@@ -18,9 +18,9 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.audit.export import AuditError, ExportReader, encode_head_message
 from choiceledger.ledger.audit.state_digest import compute_state_digest
 from choiceledger.ledger.faults import FaultSummary
-from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.jobs.query_table import is_well_formed
 from choiceledger.ledger.jobs.records import Job
+from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.ledger.residents.links import LinkReplacement
 from choiceledger.ledger.state import LedgerState

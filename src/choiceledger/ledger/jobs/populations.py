@@ -69,22 +69,6 @@ class Population:
             count += int(np.count_nonzero(eligible & changed_nodes.take(resident_nodes)))
         return count
 
-    def count_changes(
-        self,
-        eligible: NDArray[np.bool_],
-        resident_nodes: NDArray[np.integer],
-        registry: NodeRegistry,
-    ) -> None:
-        """Add the departures since the latest query and, in format 4, the imports and moves."""
-        self.changed_count += self.eligible_count - int(np.count_nonzero(eligible))
-        if self.version_index:
-            return
-        has_changed = np.zeros(len(eligible), np.bool_)
-        if (changed_nodes := registry.find_changed_nodes(self.opened_index)) is not None:
-            has_changed = changed_nodes.take(resident_nodes)
-        has_changed[registry.list_moved_rows(self.opened_index)] = True
-        self.changed_count += int(np.count_nonzero(eligible & has_changed))
-
 
 def exclude_residents(
     consenting: NDArray[np.bool_],

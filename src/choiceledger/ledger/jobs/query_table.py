@@ -27,10 +27,10 @@ from choiceledger.ledger.cohorts import (
 )
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.jobs.absences import Absences, classify_absences
-from choiceledger.ledger.jobs.job_table import (
-    SEAL_GRACE_MS,
+from choiceledger.ledger.jobs.job_table import SEAL_GRACE_MS, JobTable
+from choiceledger.ledger.jobs.queue import (
     TOO_FEW_RESIDENTS_REASON,
-    JobTable,
+    JobQueue,
     describe_excess_refusals,
 )
 from choiceledger.ledger.jobs.records import Job, JobState, Query, Seal, Step
@@ -55,8 +55,11 @@ _LEGACY_CHECK_WORD_COUNT = 2
 class QueryTable:
     """Has no state of its own: a query belongs to its job."""
 
-    def __init__(self, jobs: JobTable, consent: ConsentTable, registry: NodeRegistry) -> None:
+    def __init__(
+        self, jobs: JobTable, queue: JobQueue, consent: ConsentTable, registry: NodeRegistry
+    ) -> None:
         self._jobs = jobs
+        self._queue = queue
         self._consent = consent
         self._registry = registry
 
@@ -69,10 +72,10 @@ class QueryTable:
             f"quorum_percent={entry.quorum_percent} with is_search={entry.plan.is_search}",
         )
         require(
-            len(job.queries) < self._jobs.compute_query_limit(job)
+            len(job.queries) < self._queue.compute_query_limit(job)
             and not (job.is_queued or job.deficit_rho_units)
-            and not (job.is_held and job.rules.records_rollbacks)
-            and not self._jobs.is_rate_limited(job, entry.time_ms)
+            and not self._is_held(job)
+            and not self._jobs.rate_limit.is_limited(job, entry.time_ms)
             and entry.step == len(job.steps) + len(job.queries) + 1
             and entry.quorum_percent >= self._jobs.limits.search_quorum_percent
             and entry.collusion_bound >= self._registry.collusion_bound,
@@ -92,21 +95,14 @@ class QueryTable:
         record_refusals(job, consenting & ~eligible, index)
         eligible_count = int(np.count_nonzero(eligible))
         if reason := _find_funding_failure(job, eligible_count):
-            if job.query and job.query.seal and job.rules.finishes_sealed_queries:
+            if self._has_paid_query(job):
                 del job.queries[1:]  # The next opening, after the paid step, ends the job.
             else:
                 self._jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
             return
         population = job.population
         population.refused_count = job.consenting_count - eligible_count
-        if job.is_population_fixed:
-            population.count_changes(eligible, self._consent["node_index"], self._registry)
-        elif job.rules.retains_diary_versions:
-            population.version_index, population.retained_counters = index, {}
-            population.diary_version = self._registry.diary_version
-            population.changed_count = self._jobs.count_inherited_changes(job, eligible)
-        if job.rules.fixes_population:
-            population.eligible_count, population.opened_index = eligible_count, index
+        self._record_population(job, eligible, index)
         query = Query(
             index,
             entry_hash,
@@ -119,7 +115,7 @@ class QueryTable:
             changed_count=population.changed_count,
         )
         job.queries.append(query)
-        self._jobs.take_token(job, entry.time_ms)
+        self._jobs.rate_limit.record_opening(job, entry.time_ms)
 
     def seal_cohort(self, entry: entries.CohortSealed) -> None:
         """Check the cohort against eligibility at the opening index, and charge exactly it."""
@@ -131,7 +127,8 @@ class QueryTable:
         job.cohort_checksum = _update_cohort_checksum(job, changed, cohort)
         job.cohort = cohort
         self._jobs.funding.charge_cohort(job, plan.rho_units)
-        self._jobs.record_seal(job)
+        self._jobs.rate_limit.record_seal(job)
+        job.is_last_query_sealed = True
         for counts, rows in zip(job.absence_counts, absences, strict=True):
             if job.rules.counts_all_absences or rows is absences.late_rows:
                 counts[rows] += 1
@@ -176,7 +173,7 @@ class QueryTable:
         node_indices = _validate_sealed_nodes(query, entry)
         absences = self._validate_absences(query, entry, cohort, node_indices)
         unreachable_count = len(absences.unreachable_rows)
-        minimum_size = job.compute_minimum_cohort_size(query.eligible_count, unreachable_count)
+        minimum_size = self._compute_minimum_size(job, query, unreachable_count)
         require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
         if job.rules.has_checksums:
             _validate_checksums(
@@ -248,6 +245,26 @@ class QueryTable:
             self._jobs.end_job(job, JobState.FINISHED, "", entry.time_ms)
         elif job.query and not _starts_at_incumbent(job.query.entry.plan, job.incumbent):
             self._jobs.discard_queries(job)
+
+    def _is_held(self, job: Job) -> bool:
+        return job.is_held
+
+    def _has_paid_query(self, job: Job) -> bool:
+        return bool(job.query and job.query.seal)
+
+    def _record_population(self, job: Job, eligible: NDArray[np.bool_], index: int) -> None:
+        """Count those who have left or, until the first charge, select the diaries' version."""
+        population, eligible_count = job.population, int(np.count_nonzero(eligible))
+        if job.is_population_fixed:
+            population.changed_count += population.eligible_count - eligible_count
+        else:
+            population.version_index, population.retained_counters = index, {}
+            population.diary_version = self._registry.diary_version
+            population.changed_count = self._jobs.count_inherited_changes(job, eligible)
+        population.eligible_count, population.opened_index = eligible_count, index
+
+    def _compute_minimum_size(self, job: Job, query: Query, unreachable_count: int) -> int:
+        return job.compute_minimum_cohort_size(query.eligible_count, unreachable_count)
 
     def _get_query(self, query_index: int, is_sealed: bool) -> tuple[Job, Query]:
         query = self._jobs.find_query(query_index)

@@ -18,9 +18,9 @@ from choiceledger.ledger.entries import (
     QueryOpened,
     Sample,
 )
-from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.jobs.absences import Absences, Coverage
 from choiceledger.ledger.jobs.populations import Population
+from choiceledger.ledger.legacy.formats import FormatRules, get_format_rules
 from choiceledger.ledger.nodes import Session
 from choiceledger.ledger.residents.consent import DataUse, extend_column
 from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
@@ -380,8 +380,7 @@ class Job:
         self.queries = []
 
     def compute_minimum_cohort_size(self, eligible_count: int, unreachable_count: int) -> int:
-        if not self.rules.floor_counts_unreachable:
-            eligible_count -= unreachable_count
+        eligible_count -= unreachable_count
         participation_floor = -(-eligible_count * self.submission.participation_percent // 100)
         return max(MINIMUM_COHORT_SIZE, participation_floor)
 

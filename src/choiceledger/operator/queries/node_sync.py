@@ -12,14 +12,12 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from choiceledger.ledger.entries import NodeRegistered, NodeSigned
-from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.residents import moves
 from choiceledger.ledger.state import LedgerState
 from choiceledger.ledger.verification import (
     is_redundant_return,
-    validate_node_statement,
     verify_entry,
 )
 from choiceledger.operator.local_ledger import LocalLedger
@@ -154,7 +152,7 @@ class NodeSyncServer:
         if isinstance(entry, NodeSigned):
             if is_redundant_return(ledger.state, entry):
                 return None
-            validate_node_statement(ledger.state, entry)
+            ledger.state.statements.validate_statement(entry)
         return entry
 
     def _send_record(self, queued: _Queued, outcome: Outcome) -> None:
@@ -170,7 +168,7 @@ class NodeSyncServer:
         if is_same_history:
             roster_start = min(max(0, request.roster_size), len(roster))
         new_residents = _list_roster_page(roster, roster_start)
-        rules, copy_rows = get_format_rules(state.format_version), node.erased_copy_indices
+        rules, copy_rows = registry.rules, node.erased_copy_indices
         if is_same_history and request.erased_copy_count == len(copy_rows):
             copy_rows = ()
         record = NodeRecord(
@@ -220,7 +218,7 @@ def _answer_lookup(
         tuple(
             moves.create_offer(consent, registry, node, source, moves.UNDECLARED_INDEX)
             for source in map(registry.nodes.__getitem__, sorted(holder_indices))
-            if source.is_revoked and get_format_rules(state.format_version).declares_moves
+            if source.is_revoked and registry.rules.declares_moves
         ),
     )
 

@@ -237,7 +237,7 @@ class QueryPipeline:
         if not self._fleet.summary.ready_node_count:
             self._pause_job(job, "cohort too small: no data node is reachable", time_ms)
             return False
-        is_rate_limited = self._ledger.state.jobs.is_rate_limited(job, time_ms)
+        is_rate_limited = self._ledger.state.jobs.rate_limit.is_limited(job, time_ms)
         if is_rate_limited and job.state is not JobState.PAUSED:
             reason = "rate limited: too many of this researcher's queries were abandoned"
             self._pause_job(job, reason, time_ms)
@@ -248,7 +248,7 @@ class QueryPipeline:
 
         A batch opens one query, because a revocation waits while earlier entries are applied.
         """
-        max_depth = min(self._target_depth, self._ledger.state.jobs.compute_query_limit(job))
+        max_depth = min(self._target_depth, self._ledger.state.queue.compute_query_limit(job))
         if depth >= max_depth or not self._fleet.is_roster_stable:
             return
         plan = self._context.planners.propose_query(job)

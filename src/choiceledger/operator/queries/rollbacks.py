@@ -6,7 +6,7 @@ before it answers the node, and the ledger then holds its active jobs.
 
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import RollbackDetected
-from choiceledger.ledger.formats import get_format_rules
+from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.operator.local_ledger import LocalLedger, has_checkpoint
 
 

@@ -17,7 +17,6 @@ from choiceledger.dictionary.tasks import FittedModelTask, Task
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import (
     DEFAULT_OUTAGE_LIMIT_PERCENT,
-    FORMAT_VERSION,
     JobCancelled,
     JobSubmitted,
     OutageLimits,
@@ -111,7 +110,7 @@ async def submit_job(call: Call) -> bytes:
 async def _commit_submission(call: Call, entry: JobSubmitted) -> None:
     with _hide_ledger_id(entry.job_id):
         # A rejected or repeated submission must not put its model in the log for ever.
-        result = call.service.state.jobs.validate_submission(entry, FORMAT_VERSION)
+        result = call.service.state.queue.validate_submission(entry)
         if not isinstance(result, Job):
             charge_entry(call, entry)
             await submit_request(call, entry)

@@ -29,7 +29,9 @@ async def replace_link(call: Call) -> LinkReplacement:
         f"the request's time_ms is more than {_MAX_CLOCK_DIFFERENCE_MS // 1000} s from the "
         "ledger's clock; check this machine's clock",
     )
-    row = service.state.validate_link(service.state.get_node(call.caller.name), statement)
+    row = service.state.statements.validate_link(
+        service.state.get_node(call.caller.name), statement
+    )
     if service.state.consent.find_resident(statement.public_key) is None:
         entry = NodeSigned(call.caller.name, request.message, request.signature)
         charge_entry(call, entry)

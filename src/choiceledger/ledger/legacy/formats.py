@@ -12,10 +12,10 @@ class FormatRules:
     """The defaults are the rules of the current format.
 
     Attributes:
-        has_job_limits: jobs queue, and have quotas, a minimum charge and a rate limit.
+        has_job_limits: jobs queue, and have quotas, a minimum charge and a rate limit. They
+            may have several queries in flight.
         shares_job_slots: researchers take turns in the queue, and the last slots are kept for those
             who have no started job.
-        overlaps_queries: a job may have several queries in flight.
         funds_whole_job: a resident who cannot fund the whole job is refused, a refusal is final,
             and a seal lowers the reservations of absent residents.
         counts_revoked_nodes: revoked nodes raise the collusion bound.
@@ -26,8 +26,6 @@ class FormatRules:
         has_outage_limits: a researcher can change a job's outage limits, and continue the job.
         has_dictionary: a job can be checked against a data dictionary.
         omits_undetermined_errors: a fit gives no standard error to a parameter that failed.
-        forgets_clock_errors: a rate limit that a fast clock recorded cannot outlast one interval
-            by much, instead of by a whole window.
         takes_token_at_opening: a query that needs a token of the rate limit takes it when it opens,
             instead of when it ends unsealed.
         validates_proposals: the leader checks plans and nodes' statements before it appends them,
@@ -54,7 +52,6 @@ class FormatRules:
 
     has_job_limits: bool = True
     shares_job_slots: bool = True
-    overlaps_queries: bool = True
     funds_whole_job: bool = True
     counts_revoked_nodes: bool = False
     counts_all_absences: bool = True
@@ -62,7 +59,6 @@ class FormatRules:
     has_outage_limits: bool = True
     has_dictionary: bool = True
     omits_undetermined_errors: bool = True
-    forgets_clock_errors: bool = True
     takes_token_at_opening: bool = True
     validates_proposals: bool = True
     records_change_indices: bool = True
@@ -111,13 +107,11 @@ _FORMAT_2 = replace(
     shares_job_slots=False,
     counts_all_absences=False,
     floor_counts_unreachable=True,
-    forgets_clock_errors=False,
     takes_token_at_opening=False,
 )
 _FORMAT_1 = replace(
     _FORMAT_2,
     has_job_limits=False,
-    overlaps_queries=False,
     funds_whole_job=False,
     counts_revoked_nodes=True,
     has_dictionary=False,
