@@ -15,5 +15,7 @@ fields too. A second tester found that `consortium cancel` refused such a job of
 the job held back the upgrade for ever. Once no old operator runs, the cancellation is recorded as a failure that
 names the administrator.
 
-**Test.** `test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade`,
-`test_upgrade_waits_until_a_job_that_has_spent_is_cancelled` and `tests/ledger/test_downgrades.py`.
+**Test.** `test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade` and
+`test_upgrade_waits_until_a_job_that_has_spent_is_cancelled`.
+
+**Later.** A live upgrade is now from format 4 only, whose entries have the present shape, so the rewriting was deleted.

@@ -186,19 +186,6 @@ def test_renewed_node_and_operator_keep_their_identities(start_cluster):
     assert report["effective_entry_counts"]["NodeRegistered"] > NODE_COUNT
 
 
-def test_vouch_count_is_not_the_number_that_an_earlier_release_gives(shared_cluster, monkeypatch):
-    request_document, responses = Connection.request_document, []
-
-    def answer_as_earlier_release(*arguments, **options):
-        responses.append(request_document(*arguments, **options))
-        is_upgraded = len(responses) > 2
-        return responses[-1] if is_upgraded else replace(responses[-1], vouch_count=32_287_735)
-
-    monkeypatch.setattr(Connection, "request_document", answer_as_earlier_release)
-    with Administrator(load_config(shared_cluster.config_path)) as administrator:
-        assert administrator.get_membership().vouch_count == 0
-
-
 def test_second_replacement_of_a_day_needs_a_vouch(start_cluster):
     cluster = start_cluster()
     with run_new_operator(cluster, "east") as addresses:

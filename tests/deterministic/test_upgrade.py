@@ -26,6 +26,7 @@ FORMAT_1_JOB_ENTRY = (
     | entries.JobPaused
     | entries.JobFailed
     | entries.JobCancelled
+    | entries.JobCancelledByAdministrator
 )
 
 
@@ -72,7 +73,7 @@ def test_upgrade_waits_until_a_job_that_has_spent_is_cancelled(system, earlier_v
     wait_until_finished(system, submit_job(system))
 
 
-@pytest.mark.parametrize("earlier_version", [3])
+@pytest.mark.parametrize("earlier_version", [3, 4])
 def test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade(system):
     job = system.job
     limits = job.outage_limits, entries.OutageLimits(40)
@@ -90,25 +91,7 @@ def test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade(
     [outcome] = system.wait_until(lambda: outcomes, "outcome")
     assert outcome.error is None and job.outage_limits == limits[1]
     payload = system.log.entries[outcome.index - 1].payload
-    assert forwarded == [payload] and len(msgspec.msgpack.decode(payload)) == 6
-
-
-@pytest.mark.parametrize("earlier_version", [1, 2, 3])
-def test_revocation_of_a_credential_stays_decodable_by_the_earlier_release(system):
-    encodings = []
-
-    def record_command(_sender_name, _recipient_name, message):
-        if isinstance(message, ForwardedCommand):
-            encodings.append(msgspec.msgpack.encode(message.command))
-        return True
-
-    system.filter_message = record_command
-    leader = system.find_leader()
-    for operator in (system.get_followers(leader)[0], leader):
-        outcomes = system.submit_command(operator, entries.CredentialRevoked("lab", "admin", 5))
-        [outcome] = system.wait_until(outcomes.copy, "outcome")
-        encodings.append(system.log.entries[outcome.index - 1].payload)
-    assert encodings == [msgspec.msgpack.encode(["CredentialRevoked", "lab", "admin"])] * 3
+    assert forwarded == [payload] and len(msgspec.msgpack.decode(payload)) == 9
 
 
 def test_upgraded_leader_hands_over_to_the_operator_of_the_jobs_release(system):
@@ -157,7 +140,7 @@ def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(sys
     change = entries.OutageLimitsSet(job.job_id, job.submission.researcher, limits, limits, b"")
     outcomes = system.submit_command(system.find_leader(), replace(change, keeps_hold=True))
     [outcome] = system.wait_until(lambda: outcomes, "outcome")
-    assert outcome.error == "upgrade_required" and job.is_held
+    assert outcome.error is None and job.is_held and not registry.accepts_sessions
     system.commit_command(change)
     system.wait_for_nodes(len(system.nodes))
 
@@ -183,6 +166,8 @@ def test_leader_whose_package_was_replaced_hands_over():
         (entries.NodeSigned, 3),
         (entries.JobPaused, 4),
         (entries.JobFailed, 3),
+        (entries.CredentialRevoked, 3),
+        (entries.OutageLimitsSet, 8),
     ],
 )
 def test_entries_of_an_upgrade_stay_decodable_by_the_earlier_release(

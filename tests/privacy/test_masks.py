@@ -30,16 +30,14 @@ def test_majority_holds_whole_mask_and_minority_does_not(operator_count):
             assert matches.tolist() == [expected] * 65
 
 
-def test_session_of_release_840798c_with_four_operators_opens_under_its_own_layout():
+def test_session_of_release_840798c_with_four_operators_is_not_opened_under_this_layout():
     private_keys, _, _ = create_session(4)
     sealed = bytes.fromhex(
         "781028661086b9d94dc52c848ea1601c95fc41ad0e6aeff0bf3ea97b5c5fc660"
         "96246ca52a1fbaa473b3c13cbf56564a0b1911ed9a04b32e6da586e96328ca44"
         "e87605276eccbc5e2dff85490a7a72093cfe7b0e2e2d39b22af20df4daf0f81c"
     )
-    keystreams = open_session_keys((b"", sealed, b"", b""), 1, private_keys[1])
-    words = {index: sum_masks([each], QUERY_HASH, 1)[0] for index, each in keystreams.items()}
-    assert words == {0: 13227408266820311018, 1: 4731602252719271538, 3: 16701864315710362765}
+    assert open_session_keys((b"", sealed, b"", b""), 1, private_keys[1]) == {}
 
 
 def test_mask_is_aes_in_counter_mode():

@@ -42,8 +42,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         return self._connection.genesis_hash
 
     def get_membership(self) -> api.MembershipDocument:
-        membership = self._request("GET", api.MEMBERSHIP_PATH, api.MembershipDocument)
-        return self._correct_vouch_count(membership)
+        return self._request("GET", api.MEMBERSHIP_PATH, api.MembershipDocument)
 
     def revoke_credential(self, name: str) -> api.RevocationResult:
         """Bar every certificate issued to name, for ever."""
@@ -233,7 +232,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         successor_name: str = "",
     ) -> api.MembershipDocument:
         change = api.MembershipChange(membership.epoch, tuple(operators))
-        membership = self._connection.request_document(
+        return self._connection.request_document(
             "POST",
             api.MEMBERSHIP_PATH,
             api.MembershipDocument,
@@ -241,19 +240,6 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
             query={"vouch": int(is_vouched), "successor": successor_name},
             retry_seconds=_RETRY_SECONDS,
         )
-        return self._correct_vouch_count(membership)
-
-    def _correct_vouch_count(self, membership: api.MembershipDocument) -> api.MembershipDocument:
-        """An operator of an earlier release gives a vouch's number instead, so ask the others."""
-        for member in membership.operators:
-            if membership.vouch_count < membership.epoch:  # Each vouch starts an epoch.
-                break
-            with contextlib.suppress(ApiError), self._connect_operator(member.name) as connection:
-                other = connection.request_document(
-                    "GET", api.MEMBERSHIP_PATH, api.MembershipDocument
-                )
-                membership = msgspec.structs.replace(membership, vouch_count=other.vouch_count)
-        return membership
 
     def _request(
         self, method: str, path: str, document_type: type[_Document], body: object = None

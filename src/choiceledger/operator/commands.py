@@ -7,17 +7,13 @@ is `refused`: it is in no log. Once it has been appended or forwarded, a timeout
 import functools
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import cast
 
 from choiceledger.consensus.membership import MembershipError, require_connected_majority
 from choiceledger.ledger.entries import (
     FORMAT_VERSION,
-    CredentialRevoked,
-    JobCancelledByAdministrator,
     JobSubmitted,
     OutageLimitsSet,
 )
-from choiceledger.ledger.legacy.downgrades import downgrade_entry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
@@ -110,8 +106,8 @@ class CommandRouter:
             if not (is_confirmed and is_timely and is_member and ledger.replica.is_leader):
                 return
             if self._needs_upgrade(message.command):
-                # The sender is of format version 1, which cannot decode UPGRADE_REQUIRED.
-                send_reply(Outcome(0, ErrorCode.FORBIDDEN, self._peers.describe_pending_upgrade()))
+                reason = self._peers.describe_pending_upgrade()
+                send_reply(Outcome(0, ErrorCode.UPGRADE_REQUIRED, reason))
             else:
                 self._append_command(message.command, send_reply)
 
@@ -171,22 +167,12 @@ class CommandRouter:
             callback = functools.partial(self.record_outcome, request_id)
             self._append_command(request.command, callback)
         else:
-            command = request.command
-            if isinstance(command, OutageLimitsSet | CredentialRevoked):
-                command = cast(Command, downgrade_entry(command, ledger.state.format_version))
-            self._send(ledger.replica.leader_name, ForwardedCommand(request_id, command))
+            self._send(ledger.replica.leader_name, ForwardedCommand(request_id, request.command))
 
     def _needs_upgrade(self, command: Command) -> bool:
         format_version = self._ledger.state.format_version
-        if isinstance(command, JobCancelledByAdministrator):
-            # A leader of format 1 cannot decode the command, although it can the logged entry.
-            return format_version < 2 and bool(self._peers.list_running_outdated_operators())
         if isinstance(command, OutageLimitsSet):
-            # An earlier format cannot record that the change keeps the job's hold.
-            job = self._ledger.state.jobs.active.get(command.job_id)
-            return format_version < 3 or bool(
-                command.keeps_hold and job and job.has_unenforced_hold
-            )
+            return not self._ledger.state.registry.rules.has_outage_limits
         return format_version < FORMAT_VERSION and not isinstance(command, CompatibleCommand)
 
     def _require_agreed_time(self, command: Command) -> None:

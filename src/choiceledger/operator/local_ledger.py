@@ -11,7 +11,6 @@ from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import MAX_ENTRY_BYTES, Entry, encode_entry
 from choiceledger.ledger.jobs.archive import JobArchive
-from choiceledger.ledger.legacy.downgrades import downgrade_entry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.revocations import RevocationScanner
@@ -88,7 +87,7 @@ class LocalLedger:
 
         Raise RejectedError if entry exceeds MAX_ENTRY_BYTES.
         """
-        payload = encode_entry(downgrade_entry(entry, self.state.format_version))
+        payload = encode_entry(entry)
         require(
             len(payload) <= MAX_ENTRY_BYTES,
             ErrorCode.INVALID,

@@ -83,10 +83,11 @@ class MembershipChange(WireMessage, frozen=True):
     successor_name: str = ""
 
 
-# The commands that operators of format version 1 can decode.
+# The commands that are served while the ledger has an earlier format.
 CompatibleCommand = (
     entries.ResidentSigned
     | entries.JobCancelled
+    | entries.JobCancelledByAdministrator
     | entries.CredentialRevoked
     | entries.OperatorKeyPublished
     | MembershipChange
@@ -95,7 +96,6 @@ CompatibleCommand = (
 Command = (
     CompatibleCommand
     | entries.JobSubmitted
-    | entries.JobCancelledByAdministrator
     | entries.JobLimitsSet
     | entries.NodeSigned
     | entries.JobShared

@@ -26,7 +26,7 @@ _QUERY_HASH_PREFIX_SIZE = 14
 # Each box uses a new ephemeral key, so the nonce can be constant.
 _BOX_NONCE = bytes(Box.NONCE_SIZE)
 # Follows the keys of an even number of operators. Up to ledger format 3, nodes omitted it and gave
-# each key one more holder, and an upgraded operator supplies shares for the jobs of that format.
+# each key one more holder. Their sessions are never opened.
 _EVEN_LAYOUT_SUFFIX = b"\x01"
 
 # Encrypts counter blocks under one mask key.
@@ -45,14 +45,14 @@ class MaskKey:
 
 
 @functools.cache
-def list_key_holders(operator_count: int, is_legacy: bool = False) -> tuple[tuple[int, ...], ...]:
+def list_key_holders(operator_count: int) -> tuple[tuple[int, ...], ...]:
     """Return, for each mask key of a session, the indices of the operators that hold it."""
-    holder_count = operator_count - (operator_count - is_legacy) // 2
+    holder_count = operator_count - operator_count // 2
     return tuple(itertools.combinations(range(operator_count), holder_count))
 
 
-def list_held_keys(operator_index: int, operator_count: int, is_legacy: bool = False) -> list[int]:
-    key_holders = list_key_holders(operator_count, is_legacy)
+def list_held_keys(operator_index: int, operator_count: int) -> list[int]:
+    key_holders = list_key_holders(operator_count)
     return [index for index, holders in enumerate(key_holders) if operator_index in holders]
 
 
@@ -88,15 +88,13 @@ def open_session_keys(
         held = box.decrypt(sealed[PublicKey.SIZE :], _BOX_NONCE)
     except CryptoError:
         return {}
-    is_legacy = len(held) % _KEY_SIZE == 0
-    if not is_legacy:
-        held = held.removesuffix(_EVEN_LAYOUT_SUFFIX)
-    key_indices = list_held_keys(operator_index, len(sealed_keys), is_legacy)
-    if len(held) != _KEY_SIZE * len(key_indices):
+    key_indices = list_held_keys(operator_index, len(sealed_keys))
+    size = _KEY_SIZE * len(key_indices)
+    if len(held) != size + len(_EVEN_LAYOUT_SUFFIX) * (len(sealed_keys) % 2 == 0):
         return {}
     return {
         key_index: _create_keystream(held[offset : offset + _KEY_SIZE])
-        for key_index, offset in zip(key_indices, range(0, len(held), _KEY_SIZE), strict=True)
+        for key_index, offset in zip(key_indices, range(0, size, _KEY_SIZE), strict=True)
     }
 
 

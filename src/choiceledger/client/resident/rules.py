@@ -4,8 +4,7 @@ import difflib
 import re
 from collections.abc import Mapping, Sequence
 
-from choiceledger.api.protocol import HttpErrorCode
-from choiceledger.client.errors import ApiError, ConfigError
+from choiceledger.client.errors import ConfigError
 from choiceledger.client.resident import ResidentClient
 
 _MAX_NAME_LENGTH = 200
@@ -17,12 +16,7 @@ def check_names(client: ResidentClient, names_by_field: Mapping[str, Sequence[st
 
     Without a published form the known names are incomplete, so only a near miss is an error.
     """
-    try:
-        choices = client.get_choices()
-    except ApiError as error:
-        if error.code != HttpErrorCode.NOT_FOUND:
-            raise
-        return ["the names are not checked, because the operator runs an earlier release"]
+    choices = client.get_choices()
     warnings = []
     for field, names in names_by_field.items():
         known = [option.name.casefold() for option in getattr(choices, field) if option.is_listed]

@@ -5,8 +5,8 @@ new type, or a last field whose default is the old meaning. Operators of an earl
 neither, so such entries are appended only after FormatUpgraded. Times are milliseconds since the
 Unix epoch.
 
-Every field is encoded, even at its default. So an entry that is appended during an upgrade can gain
-one only together with a row in `legacy.downgrades`. `requests` explains request_id.
+Every field is encoded, even at its default. So an entry that is appended during an upgrade cannot
+gain one. `requests` explains request_id.
 
 Unknown fields are forbidden. Skipping one recurses, so whether a deeply nested field decodes would
 depend on the caller's stack, and an entry could pass its check and then fail to replay.

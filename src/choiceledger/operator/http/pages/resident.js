@@ -87,7 +87,6 @@ async function readSnapshot() {
       client.readChoices(),
     ]);
     const record = JSON.parse(receipt.statement);
-    if (!record.changes) throw new RequestError("refused", "the operator runs an earlier release");
     if (record.version === choices.rule_version) return { record, choices };
   }
 }
