@@ -11,10 +11,11 @@ from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.http.documents.job_documents import get_model_text
+from choiceledger.tasks.registry import encode_task
 
 
 def read_model_text(text, format_version):
-    submission = SimpleNamespace(task=FitTask(text))
+    submission = SimpleNamespace(task=encode_task(FitTask(text)))
     return get_model_text(
         SimpleNamespace(submission=submission, rules=get_format_rules(format_version))
     )

@@ -26,7 +26,7 @@ from choiceledger.node.scoring.capacity import (
 from choiceledger.node.store.residents import ResidentRow
 from choiceledger.transport.identity import Role
 from tests.node.hosts import MERGE, Host
-from tests.node.test_shards import create_task
+from tests.node.test_shards import JOB, create_task
 
 
 class NodeStartedError(Exception):
@@ -106,9 +106,7 @@ def test_default_capacity_does_not_depend_on_one_diary(host, monkeypatch):
         raise NodeStartedError
 
     def create_summer(_credentials, driver):
-        driver._create_summer(
-            SimpleNamespace(task="", constraints=()), driver._store.load_snapshot().diaries
-        )
+        driver._create_summer(JOB, driver._store.load_snapshot().diaries)
 
     monkeypatch.setattr(process, "PaddedSource", record_capacity)
     monkeypatch.setattr(process, "MirrorClient", create_summer)
