@@ -10,6 +10,7 @@ from choiceledger.operator.http.documents import job_requests
 from choiceledger.operator.http.documents.job_requests import create_fit_task
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routes import job_routes
+from choiceledger.tasks.tabulate import table_syntax
 
 
 @pytest.mark.parametrize("key_part", ["a", '"\u2028"'])
@@ -31,7 +32,7 @@ def test_tables_are_not_parsed_on_the_event_loop(monkeypatch, task):
         raise ModelError(threading.current_thread().name)
 
     for name in ("parse_table", "parse_segmentation"):
-        monkeypatch.setattr(job_requests, name, record_thread)
+        monkeypatch.setattr(table_syntax, name, record_thread)
     monkeypatch.setattr(job_requests, "_get_fitted_model", mock.Mock())
     request = mock.Mock(task=task, epsilon=1.0, delta=1e-7)
     with pytest.raises(ModelError, match="http-background"):

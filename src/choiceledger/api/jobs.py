@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from choiceledger.api.tasks import FitRequest, TaskRequest
+from choiceledger.api.tasks import AnyTaskRequest, FitRequest
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.privacy.accounting import DEFAULT_DELTA, PrivacyParameterError, validate_delta
 from choiceledger.queries.results import ResultTable
@@ -46,7 +46,7 @@ class PlanRequest(Budget, frozen=True, kw_only=True, omit_defaults=True):
 class JobRequest(Budget, frozen=True, kw_only=True):
     """The client chooses job_id, so repeating a request never starts a second job."""
 
-    task: TaskRequest
+    task: AnyTaskRequest
     job_id: JobId
     name: Annotated[str, Meta(max_length=200)] = ""
     query_timeout_seconds: Annotated[float, Meta(ge=1, le=86_400)] = DEFAULT_QUERY_TIMEOUT_SECONDS

@@ -45,7 +45,13 @@ from choiceledger.node.store.store_records import StoreRecords
 from choiceledger.node.store.versions import RetainedVersions, erase_retained_diaries, find_store
 from choiceledger.node.worker import ScoringWorker
 from choiceledger.privacy.noise import sample_checked_noise
-from choiceledger.protocol.messages import NodeQuery, NodeToRelay, RelayToNode, encode_message
+from choiceledger.protocol.messages import (
+    NodeQuery,
+    NodeToRelay,
+    RelayToNode,
+    create_decoder,
+    encode_message,
+)
 from choiceledger.tasks.registry import decode_task
 from choiceledger.tasks.resident_vectors import VectorSource, create_vector_source
 from choiceledger.transport.credentials import Credentials
@@ -66,7 +72,7 @@ _ERASURE_RETRY_INTERVAL_MS = 30_000
 # core. The worker releases the lock much sooner by itself.
 _SWITCH_INTERVAL_SECONDS = 0.05
 
-_decode_message = msgspec.msgpack.Decoder(RelayToNode).decode
+_decode_message = create_decoder(RelayToNode)
 
 
 class _CheckpointFile(msgspec.Struct):
@@ -189,6 +195,8 @@ class _NodeDriver:
 
     def handle_frame(self, link: Link, frame: memoryview | bytes) -> None:
         message, now_ms = _decode_message(frame), read_monotonic_ms()
+        if message is None:
+            return
         # A query that opens after an erasure must not wait for the next poll.
         if isinstance(message, NodeQuery) and not self._refresh_store(now_ms):
             return

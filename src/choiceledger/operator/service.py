@@ -6,8 +6,6 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
-import msgspec
-
 from choiceledger.base.runtime import read_monotonic_ms
 from choiceledger.consensus.storage import LogStorage
 from choiceledger.consensus.timing import UNKNOWN_OPERATOR_TIMEOUT_MS
@@ -20,14 +18,14 @@ from choiceledger.operator.storage.caches import CacheFiles
 from choiceledger.operator.storage.files import KeyFile
 from choiceledger.operator.supervisor import ChildSupervisor
 from choiceledger.operator.workers.messages import WorkerKind, WorkerResult
-from choiceledger.protocol.messages import RelayToOperator
+from choiceledger.protocol.messages import RelayToOperator, create_decoder
 from choiceledger.protocol.peer_links import LinkTable, OperatorDialer
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link
 
-_decode_peer_message = msgspec.msgpack.Decoder(PeerMessage).decode
-_decode_relay_message = msgspec.msgpack.Decoder(RelayToOperator).decode
+_decode_peer_message = create_decoder(PeerMessage)
+_decode_relay_message = create_decoder(RelayToOperator)
 
 
 class OperatorService:
@@ -123,9 +121,10 @@ class OperatorService:
                 self.core.reject_operator(name)
             link.close()
         elif link.peer.role is Role.OPERATOR:
-            self.core.receive_from_operator(name, _decode_peer_message(frame), now_ms)
-        else:
-            self.core.receive_from_relay(name, _decode_relay_message(frame), now_ms)
+            if message := _decode_peer_message(frame):
+                self.core.receive_from_operator(name, message, now_ms)
+        elif message := _decode_relay_message(frame):
+            self.core.receive_from_relay(name, message, now_ms)
         self.schedule_flush()
 
     def schedule_flush(self) -> None:

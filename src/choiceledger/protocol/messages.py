@@ -6,11 +6,13 @@ has no second effect.
 A node's residents are ordered as they were enrolled. Sets of them travel as one bit per resident
 in that order (`numpy.packbits`), so each node's part of a batch is a whole number of bytes.
 
-A field is added at the end of a message, with a default. An earlier release ignores it.
+A field is added at the end of a message, with a default. An earlier release ignores it, and
+skips a message of a type that it does not know.
 """
 
 import zlib
-from typing import Annotated
+from collections.abc import Callable
+from typing import Annotated, Any, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -52,6 +54,10 @@ ROSTER_PAGE_SIZE = 1000
 
 def _create_tag(class_name: str) -> str:
     return f"{class_name}/1"
+
+
+class _Envelope(msgspec.Struct, array_like=True):
+    tag: str
 
 
 class WireMessage(msgspec.Struct, frozen=True, array_like=True, tag=_create_tag):
@@ -473,6 +479,25 @@ RelayToNode = FaultNotice | View | SyncReply | HistoryPage | NodeQuery | LateNot
 NodeToRelay = FaultReport | NodeHeartbeat | SyncRequest | HistoryRequest | NodeAnswer | Ping
 
 encode_message = msgspec.msgpack.Encoder().encode
+
+
+def create_decoder(message_type: Any) -> Callable[[bytes | memoryview], Any]:
+    """Return a function that decodes a frame, or returns None for a later release's new type."""
+    decode, decode_array = (msgspec.msgpack.Decoder(x).decode for x in (message_type, _Envelope))
+
+    def decode_frame(frame: bytes | memoryview) -> Any:
+        try:
+            return decode(frame)
+        except msgspec.ValidationError:
+            known_types = *WireMessage.__subclasses__(), *get_args(message_type)
+            tag = decode_array(frame).tag
+            if tag.endswith(_create_tag("")) and all(
+                tag != each.__struct_config__.tag for each in known_types
+            ):
+                return None
+            raise
+
+    return decode_frame
 
 
 def count_residents(bits: bytes | bytearray) -> int:

@@ -4,10 +4,13 @@ import contextlib
 import logging
 from pathlib import Path
 
-import msgspec
-
 from choiceledger.base.runtime import read_monotonic_ms, run_periodically
-from choiceledger.protocol.messages import MAX_STATEMENT_BYTES, NodeToRelay, OperatorToRelay
+from choiceledger.protocol.messages import (
+    MAX_STATEMENT_BYTES,
+    NodeToRelay,
+    OperatorToRelay,
+    create_decoder,
+)
 from choiceledger.protocol.peer_links import LinkTable, OperatorDialer
 from choiceledger.relay.core import TICK_INTERVAL_MS, RelayCore
 from choiceledger.transport.credentials import Credentials
@@ -20,8 +23,8 @@ logger = logging.getLogger(__name__)
 # Forwarding a request near the frame limit would close the link that all the nodes share.
 _MAX_NODE_FRAME_BYTES = 4 * MAX_STATEMENT_BYTES
 
-_decode_node_message = msgspec.msgpack.Decoder(NodeToRelay).decode
-_decode_operator_message = msgspec.msgpack.Decoder(OperatorToRelay).decode
+_decode_node_message = create_decoder(NodeToRelay)
+_decode_operator_message = create_decoder(OperatorToRelay)
 
 
 class _RelayDriver:
@@ -57,13 +60,14 @@ class _RelayDriver:
 
     def handle_frame(self, link: Link, frame: memoryview | bytes) -> None:
         if link.peer.role is Role.OPERATOR:
-            self._core.receive_from_operator(link.peer.name, _decode_operator_message(frame))
+            if message := _decode_operator_message(frame):
+                self._core.receive_from_operator(link.peer.name, message)
         elif len(frame) > _MAX_NODE_FRAME_BYTES:
             logger.warning("Closing the link to %s: a frame has %d bytes", link.peer, len(frame))
             link.close()
-        else:
+        elif message := _decode_node_message(frame):
             self._core.advance_clock(read_monotonic_ms())
-            self._core.receive_from_node(link.peer.name, _decode_node_message(frame))
+            self._core.receive_from_node(link.peer.name, message)
 
 
 async def run_relay(directory: Path, listen_address: str) -> None:

@@ -1,8 +1,6 @@
 """The entry points through which operators validate and plan every kind of task."""
 
-import importlib
 from dataclasses import replace
-from pathlib import Path
 
 import msgspec
 
@@ -14,6 +12,7 @@ from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
 from choiceledger.queries.records import InlineTask, JobContext, Planner, StoredTask, get_task_kind
 from choiceledger.tasks.common.minimum_count import MinimumCountPlanner
 from choiceledger.tasks.handlers import TaskDescription, TaskHandler, TaskKind
+from choiceledger.tasks.requests import import_task_modules
 
 __all__ = ["Forecast", "TaskDescription", "create_planner", "describe_task", "forecast_precision"]
 
@@ -23,8 +22,7 @@ class UnknownTaskError(ChoiceLedgerError):
 
 
 def _collect_task_kinds() -> dict[str, TaskKind]:
-    paths = sorted(Path(__file__).parent.glob("*/handler.py"))
-    modules = (importlib.import_module(f"{__package__}.{x.parent.name}.handler") for x in paths)
+    modules = import_task_modules("handler")
     return {_get_kind(module.TASK_KIND.record_type): module.TASK_KIND for module in modules}
 
 

@@ -1,8 +1,8 @@
 """Turns a researcher's request into a task and a budget."""
 
 import contextlib
-import math
-from typing import NamedTuple
+from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,28 +23,9 @@ from choiceledger.operator.http.routing import Call
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
 from choiceledger.queries import records
-from choiceledger.tasks.calibrate.record import CalibrationTask
 from choiceledger.tasks.common.models import unpack_covariance
-from choiceledger.tasks.compare.record import ComparisonTask
-from choiceledger.tasks.elasticities.record import ElasticityTask
-from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.registry import decode_task
-from choiceledger.tasks.screen.record import ScreeningTask
-from choiceledger.tasks.search.record import SearchTask
-from choiceledger.tasks.tabulate.record import TabulationTask
-from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
-from choiceledger.tasks.validate.record import ValidationTask
-
-# tomllib takes time and memory quadratic in the parts of a dotted key, which lie on one line.
-_MAX_PERIODS_PER_LINE = 512
-
-
-class ParsedTexts(NamedTuple):
-    tables: tuple[records.TableDefinition, ...] = ()
-    segmentations: tuple[tuple[records.Classification, ...], ...] = ()
-
-
-_NO_TEXTS = ParsedTexts()
+from choiceledger.tasks.requests import RequestError
 
 
 def get_own_job(call: Call, job_id: str) -> Job:
@@ -88,98 +69,43 @@ def validate_label(field_name: str, text: str) -> str:
     return text.strip()
 
 
-async def parse_texts(call: Call, request: tasks.TaskRequest) -> ParsedTexts:
+async def parse_texts(call: Call, request: tasks.TaskRequest) -> Any:
     """The largest request takes a second, so it must not run on the event loop."""
-    match request:
-        case tasks.TabulationRequest(tables=texts):
-            return await run_in_background(
-                lambda: ParsedTexts(tables=tuple(map(parse_table, texts))), call.caller.name
-            )
-        case tasks.PredictionRequest(by=texts) | tasks.ValidationRequest(by=texts) if texts:
-            return await run_in_background(
-                lambda: ParsedTexts(segmentations=tuple(map(parse_segmentation, texts))),
-                call.caller.name,
-            )
-    return _NO_TEXTS
+    return await run_in_background(request.parse_texts, call.caller.name)
 
 
-def create_task(call: Call, request: tasks.TaskRequest, parsed: ParsedTexts = _NO_TEXTS) -> Task:
+def create_task(call: Call, request: tasks.TaskRequest, parsed: Any = ()) -> Task:
     """parsed is the result of `parse_texts`. This reads the ledger, and parses nothing."""
-    match request:
-        case tasks.FitRequest():
-            return create_fit_task(call, request)
-        case tasks.SearchRequest():
-            for name, text in request.files.items():
-                validate_label("the model name", name)
-                _check_periods(text)
-            return SearchTask(request.files)
-        case tasks.PredictionRequest():
-            fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return PredictionTask(
-                (fit,),
-                request.changes,
-                request.scenarios,
-                weight,
-                parsed.segmentations,
-                request.surplus,
-                request.revenue,
-                request.distance,
-            )
-        case tasks.CalibrationRequest():
-            fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return CalibrationTask((fit,), request.targets, weight)
-        case tasks.ElasticityRequest():
-            fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return ElasticityTask((fit,), request.columns, weight)
-        case tasks.ValidationRequest():
-            fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return ValidationTask((fit,), parsed.segmentations, weight)
-        case tasks.ScreeningRequest():
-            fit = _get_fitted_model(call, request.fit)
-            # A refit would replace calibrated constants, so terms are tested against their fit.
-            while calibration := _find_calibration(call, fit):
-                [fit] = calibration.fits
-            return ScreeningTask((fit,), request.terms)
-        case tasks.TabulationRequest():
-            weight = _create_weight(request.weight)
-            return TabulationTask(parsed.tables, request.filter, weight)
-        case tasks.ComparisonRequest():
-            if request.fits[0] == request.fits[1]:
-                raise HttpError(HttpErrorCode.BAD_REQUEST, "a comparison needs two different jobs")
-            first, second = (
-                replace(fit, covariance=b"") if _find_calibration(call, fit) else fit
-                for fit in (_get_fitted_model(call, job_id) for job_id in request.fits)
-            )
-            return ComparisonTask((first, second))
-
-
-def _check_periods(model_text: str) -> None:
-    if any(line.count(".") > _MAX_PERIODS_PER_LINE for line in model_text.split("\n")):
-        raise HttpError(
-            HttpErrorCode.BAD_REQUEST,
-            f"a line of the model has more than {_MAX_PERIODS_PER_LINE} periods; split it",
-        )
+    try:
+        return request.create_task(_EarlierJobs(call), parsed)
+    except RequestError as error:
+        raise HttpError(HttpErrorCode.BAD_REQUEST, str(error)) from error
 
 
 def create_fit_task(call: Call, request: tasks.FitRequest) -> FitTask:
-    _check_periods(request.model)
-    start_values, start_covariance = {}, b""
-    if request.start_from is not None:
-        job, _, estimate = _get_finished_fit(call, request.start_from)
+    task = create_task(call, request)
+    assert isinstance(task, FitTask)
+    return task
+
+
+@dataclass(frozen=True)
+class _EarlierJobs:
+    call: Call
+
+    def get_task(self, job_id: str) -> Task:
+        return decode_task(get_readable_job(self.call, job_id).submission.task)
+
+    def get_model_text(self, job_id: str) -> str:
+        return _get_finished_fit(self.call, job_id)[1]
+
+    def get_start(self, job_id: str) -> tuple[dict[str, float], bytes]:
+        job, _, estimate = _get_finished_fit(self.call, job_id)
         if not (values := get_parameters(job)):
-            raise HttpError(
-                HttpErrorCode.BAD_REQUEST, f"job {request.start_from!r} has no estimates"
-            )
-        start_values = dict(zip(job.submission.parameter_names, values, strict=True))
-        start_covariance = estimate.covariance
-    return FitTask(
-        request.model, request.iterations, request.proposer, start_values, start_covariance
-    )
+            raise RequestError(f"job {job_id!r} has no estimates")
+        return dict(zip(job.submission.parameter_names, values, strict=True)), estimate.covariance
 
-
-def _create_weight(column: str | None) -> records.Weight | None:
-    """The data dictionary lowers the maximum to that of column."""
-    return None if column is None else records.Weight(column, math.inf)
+    def get_fitted_model(self, job_id: str) -> records.FittedModel:
+        return _get_fitted_model(self.call, job_id)
 
 
 def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
@@ -206,11 +132,6 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
         if (factors > 1).any():
             return replace(fit, skew_factors=tuple(factors.clip(1).tolist()))
     return fit
-
-
-def _find_calibration(call: Call, fit: records.FittedModel) -> CalibrationTask | None:
-    task = decode_task(get_readable_job(call, fit.job_id).submission.task)
-    return task if isinstance(task, CalibrationTask) else None
 
 
 def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, str, records.Estimate]:

@@ -39,4 +39,6 @@ async def replace_link(call: Call) -> LinkReplacement:
     return service.state.list_link_replacements(row)[0]
 
 
-ROUTES = (Route("POST", LINKS_PATH, replace_link, frozenset({Role.NODE}), RequestClass.WRITE),)
+ROUTES = (
+    Route("POST", LINKS_PATH, replace_link, frozenset({Role.NODE}), RequestClass.JOB_CONTROL),
+)

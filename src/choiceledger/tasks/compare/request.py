@@ -1,0 +1,32 @@
+"""The request for the task `compare`."""
+
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from choiceledger.tasks.requests import (
+    EarlierJobs,
+    RequestError,
+    TaskRequest,
+)
+
+if TYPE_CHECKING:
+    from choiceledger.dictionary.tasks import Task
+
+
+class ComparisonRequest(TaskRequest, frozen=True, tag="compare"):
+    fits: tuple[str, str]
+
+    def create_task(self, jobs: EarlierJobs, parsed: Any) -> "Task":
+        from choiceledger.tasks.calibrate.record import CalibrationTask
+        from choiceledger.tasks.compare.record import ComparisonTask
+
+        if self.fits[0] == self.fits[1]:
+            raise RequestError("a comparison needs two different jobs")
+        first, second = (
+            msgspec.structs.replace(fit, covariance=b"")
+            if isinstance(jobs.get_task(fit.job_id), CalibrationTask)
+            else fit
+            for fit in map(jobs.get_fitted_model, self.fits)
+        )
+        return ComparisonTask((first, second))

@@ -1,0 +1,43 @@
+"""The request for the task `predict`."""
+
+from typing import TYPE_CHECKING, Any
+
+from choiceledger.tasks.requests import (
+    EarlierJobs,
+    TableTexts,
+    TaskRequest,
+    create_weight,
+)
+
+if TYPE_CHECKING:
+    from choiceledger.dictionary.tasks import Task
+
+
+class PredictionRequest(TaskRequest, frozen=True, tag="predict", omit_defaults=True):
+    """fit is a finished fit. weight, a column, replaces the weight of its model.
+
+    changes maps a column to an expression for its new value, as does each of the named scenarios.
+    by is as for `validate`. surplus is the utility of paying one unit of money. revenue and
+    distance give the amount on a trip by each of some modes, or by every mode.
+    """
+
+    fit: str
+    changes: dict[str, str] = {}
+    scenarios: dict[str, dict[str, str]] = {}
+    weight: str | None = None
+    by: TableTexts = ()
+    surplus: str | None = None
+    revenue: dict[str, str] | str = {}
+    distance: dict[str, str] | str = {}
+
+    def parse_texts(self) -> Any:
+        from choiceledger.tasks.tabulate.table_syntax import parse_segmentation
+
+        return tuple(map(parse_segmentation, self.by))
+
+    def create_task(self, jobs: EarlierJobs, parsed: Any) -> "Task":
+        from choiceledger.tasks.predict.record import PredictionTask
+
+        fit, weight = jobs.get_fitted_model(self.fit), create_weight(self.weight)
+        measures = self.surplus, self.revenue, self.distance
+        return PredictionTask((fit,), self.changes, self.scenarios, weight, parsed, *measures)

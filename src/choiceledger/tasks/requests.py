@@ -1,0 +1,79 @@
+"""What a researcher asks for, and how an operator turns that into a task's record.
+
+Clients import every `tasks/KIND/request.py`. So those import their records inside their methods,
+which only an operator calls.
+"""
+
+import importlib
+import math
+import pkgutil
+from pathlib import Path
+from types import ModuleType
+from typing import TYPE_CHECKING, Annotated, Any, Protocol
+
+import msgspec
+
+from choiceledger import tasks
+from choiceledger.errors import ChoiceLedgerError
+
+if TYPE_CHECKING:
+    from choiceledger.dictionary.tasks import Task
+    from choiceledger.queries.records import FittedModel, Weight
+
+TableTexts = Annotated[tuple[str, ...], msgspec.Meta(max_length=100)]
+# tomllib takes time and memory quadratic in the parts of a dotted key, which lie on one line.
+_MAX_PERIODS_PER_LINE = 512
+
+
+class RequestError(ChoiceLedgerError):
+    """The operator answers it with `bad_request`."""
+
+
+class EarlierJobs(Protocol):
+    """The finished jobs that the caller may read. Each method raises an error for any other."""
+
+    def get_task(self, job_id: str) -> "Task": ...
+
+    def get_model_text(self, job_id: str) -> str:
+        """Return that of a fit or a calibration."""
+
+    def get_start(self, job_id: str) -> tuple[dict[str, float], bytes]:
+        """Return the estimates of a fit by name, and their covariance, converged or not."""
+
+    def get_fitted_model(self, job_id: str) -> "FittedModel":
+        """Return a fit or a calibration that has converged."""
+
+
+class TaskRequest(msgspec.Struct, frozen=True, tag_field="kind", forbid_unknown_fields=True):
+    """The `task` of a job request. A subclass's tag is its `kind`."""
+
+    def parse_texts(self) -> Any:
+        """Do whatever may take long. It runs in a thread, and create_task gets the result."""
+
+    def create_task(self, jobs: EarlierJobs, parsed: Any) -> "Task":
+        """It runs on the event loop that serves revocations, so it must parse nothing."""
+        raise NotImplementedError
+
+
+def import_task_modules(module_name: str) -> list[ModuleType]:
+    """Import the module of that name from each package of `tasks` that has one."""
+    return [
+        importlib.import_module(f"{tasks.__name__}.{package.name}.{module_name}")
+        for directory in tasks.__path__
+        for package in pkgutil.iter_modules([directory])
+        if Path(directory, package.name, f"{module_name}.py").exists()
+    ]
+
+
+def check_periods(model_text: str) -> None:
+    if any(line.count(".") > _MAX_PERIODS_PER_LINE for line in model_text.split("\n")):
+        raise RequestError(
+            f"a line of the model has more than {_MAX_PERIODS_PER_LINE} periods; split it"
+        )
+
+
+def create_weight(column: str | None) -> "Weight | None":
+    """The data dictionary lowers the maximum to that of column."""
+    from choiceledger.queries.records import Weight
+
+    return None if column is None else Weight(column, math.inf)
