@@ -4,7 +4,8 @@
     python -m benchmarks.accuracy.searches london_options --residents 20000 --epsilon 2
 
 Without --residents the population is the survey itself. With it, residents are resampled, so that
-the survey's optimum is the true value. Errors and widths are in sampling standard errors.
+the survey's optimum is the true value. The intervals must cover it with the most extreme
+residents capped. Errors and widths are in sampling standard errors.
 """
 
 import os
@@ -22,12 +23,16 @@ import numpy as np
 from benchmarks.accuracy.coverage import summarize_coverage
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.catalogs import CATALOGS, convert_to_diaries, fit_logit
+from choiceledger.estimation.inference.estimand import count_capped_residents
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.tasks.search.catalog import expand_files
 from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.results import decode_results
 
 RANKED_DIFFERENCE_PER_TRIP = 0.02
+_EVALUATED_RESIDENT_COUNT = 4000
 
 
 @functools.cache
@@ -42,21 +47,40 @@ def load_case(name, variant_count):
     return task, convert_to_diaries(catalog.survey.trips), fits
 
 
+@functools.cache
+def compute_capped_shifts(name, variant_count, resident_count, rho_units):
+    """Return each member's capped optimum, which the intervals are for, minus its plain one."""
+    task, diaries, fits = load_case(name, variant_count)
+    fraction, shifts = count_capped_residents(rho_units, resident_count) / resident_count, []
+    for member, fit in zip(task.list_members(), fits, strict=True):
+        start = [fit.estimates[parameter] for parameter in member.parameter_names]
+        model = parse_model(member.model_text)
+        pooled = fit_pooled(model, diaries, start=start, capped_fraction=fraction, thread_count=1)
+        shifts.append(dict(zip(member.parameter_names, pooled.estimates - start, strict=True)))
+    return shifts
+
+
 def run_trial(name, variant_count, resident_count, epsilon, seed):
     task, diaries, fits = load_case(name, variant_count)
     rows = np.arange(diaries.resident_count)
     if resident_count:
         rows = np.random.default_rng([seed, 7]).choice(rows, resident_count)
+    # A simulated likelihood is evaluated for several copies, so that its errors average out.
+    count, is_mixed = diaries.resident_count, "distribution" in task.unions[0].model_text
+    copy_count = max(min(_EVALUATED_RESIDENT_COUNT, len(rows)) // count, 1) if is_mixed else 1
+    copies = diaries.select_residents(np.tile(np.arange(count), copy_count))
+    nodes = ResampledNodes(task, copies, rows + count * (np.arange(len(rows)) % copy_count), seed)
     start_seconds = time.process_time()
-    job = run_job(task, ResampledNodes(task, diaries, rows, seed), epsilon, seed)
+    job = run_job(task, nodes, epsilon, seed)
     seconds, results = time.process_time() - start_seconds, decode_results(job.estimate.members)
+    shifts = compute_capped_shifts(name, variant_count, len(rows), job.context.rho_units)
     scale, coefficients = np.sqrt(diaries.resident_count / len(rows)), {}
-    for member, result, fit in zip(task.list_members(), results, fits, strict=True):
+    for member, result, fit, shift in zip(task.list_members(), results, fits, shifts, strict=True):
         if result.estimate.converged:
             items = member.parameter_names, result.values, result.estimate.standard_errors
             for parameter, value, error in zip(*items, strict=True):
                 unit = scale * fit.standard_errors[parameter]
-                deviation = value - fit.estimates[parameter]
+                deviation = value - fit.estimates[parameter] - shift[parameter]
                 coefficients[member.name, parameter] = deviation / unit, error / unit
     ranked = sorted((x.rank.rank, index) for index, x in enumerate(results) if x.rank)
     exact = np.array([fits[index].resident_log_likelihoods[rows].sum() for _, index in ranked])

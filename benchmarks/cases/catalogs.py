@@ -5,18 +5,22 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 import pandas as pd
-from scipy import special
 
 from benchmarks.cases.survey_corpus import SURVEYS, Survey, Utilities
+from benchmarks.cases.survey_quadrature import Likelihood
 from choiceledger.model.data.diaries import Diaries
 
 
 @dataclass(frozen=True)
 class Catalog:
-    """options maps a name to its choices. Each is the coefficients to drop and the terms to add."""
+    """options maps a name to its choices. Each is the coefficients to drop and the terms to add.
+
+    Each of random_names is an option too, whose coefficient is fixed or normal.
+    """
 
     survey: Survey
     options: dict[str, dict[str, tuple[tuple[str, ...], Utilities]]]
+    random_names: tuple[str, ...] = ()
 
     def format_text(self) -> str:
         lines = [self.survey.format_model()]
@@ -28,18 +32,22 @@ class Catalog:
                 for mode, terms in added.items():
                     text = " + ".join(f"{x} * ({expression})" for x, expression in terms.items())
                     lines.append(f'add.{mode} = "{text}"')
+        for name in self.random_names:
+            lines += [f"[options.{name}]", "fixed = {}"]
+            lines.append(f'normal.parameters.{name} = {{ distribution = "normal" }}')
         return "\n".join(lines) + "\n"
 
     def select_variant(self, selection: dict[str, str]) -> Survey:
         survey, dropped_names = self.survey, set()
-        for name, label in selection.items():
-            dropped, added = self.options[name][label]
+        for name, choices in self.options.items():
+            dropped, added = choices[selection[name]]
             survey, dropped_names = survey.add_terms(**added), dropped_names | set(dropped)
         utilities = {
             mode: {name: text for name, text in terms.items() if name not in dropped_names}
             for mode, terms in survey.utilities.items()
         }
-        return replace(survey, utilities=utilities)
+        normals = {name: "normal" for name in self.random_names if selection[name] == "normal"}
+        return replace(survey, utilities=utilities, distributions=survey.distributions | normals)
 
 
 def convert_to_diaries(trips: pd.DataFrame) -> Diaries:
@@ -59,39 +67,12 @@ class LogitFit:
 
 
 def fit_logit(survey: Survey) -> LogitFit:
-    trips, names = survey.trips, survey.get_coefficient_names()
-    features = np.zeros((len(trips), len(survey.utilities), len(names)))
-    penalties = np.zeros(features.shape[:2])
-    scope = {"log": np.log, "max": np.maximum, "min": np.minimum} | dict(trips.items())
-    for index, (mode, terms) in enumerate(survey.utilities.items()):
-        penalties[:, index] = np.where(trips.get(f"available_{mode}", 1), 0, -np.inf)
-        for name, expression in terms.items():
-            features[:, index, names.index(name)] = eval(expression, scope)
-    chosen, owners = (
-        (np.arange(len(trips)), trips.choice.to_numpy(int)),
-        trips.resident_id.to_numpy(),
-    )
-
-    def expand(values):
-        logarithms = special.log_softmax(features @ values + penalties, axis=1)
-        centred = features - np.einsum("tj,tjk->tk", np.exp(logarithms), features)[:, None]
-        weighted = (centred * np.exp(logarithms / 2)[..., None]).reshape(-1, len(names))
-        return logarithms[chosen], centred[chosen], weighted.T @ weighted
-
-    values = np.zeros(len(names))
-    for _ in range(50):
-        logarithms, scores, hessian = expand(values)
-        step = np.linalg.solve(hessian, scores.sum(axis=0))
-        if step @ hessian @ step < 1e-8:
-            break
-        while expand(values + step)[0].sum() < logarithms.sum():
-            step /= 2
-        values += step
-    influences = pd.DataFrame(scores).groupby(owners).sum().to_numpy() @ np.linalg.inv(hessian)
+    likelihood = Likelihood(replace(survey, optimum=None))
+    errors = likelihood.unit_errors / np.sqrt(likelihood.respondent_count)
     return LogitFit(
-        dict(zip(names, values, strict=True)),
-        dict(zip(names, np.linalg.norm(influences, axis=0), strict=True)),
-        pd.Series(logarithms).groupby(owners).sum().to_numpy(),
+        dict(zip(likelihood.names, likelihood.optimum, strict=True)),
+        dict(zip(likelihood.names, errors, strict=True)),
+        likelihood.compute_derivatives(likelihood.optimum)[0],
     )
 
 
@@ -145,6 +126,15 @@ CATALOGS: dict[str, Callable[[], Catalog]] = {
     "london_additions": _load_london_additions,
     "electricity": lambda: Catalog(
         SURVEYS["electricity"](), _make_optional("b_cl", "b_loc", "b_wk")
+    ),
+    "swissmetro_mixed": lambda: Catalog(
+        SURVEYS["swissmetro"](),
+        {
+            "pass": _create_addition(train={"b_pass": "GA"}),
+            "male": _create_addition(train={"b_male": "MALE"}),
+            "headway": _create_addition(train={"b_headway": "TRAIN_HE"}, sm={"b_headway": "SM_HE"}),
+        },
+        ("b_time",),
     ),
     "canada": lambda: Catalog(
         SURVEYS["canada_rich"](),

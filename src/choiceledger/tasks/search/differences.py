@@ -9,11 +9,11 @@ journal/specification-search.md has the alternatives.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.session import Procedure
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.privacy.units import QUANTIZED_NORM
@@ -30,30 +30,32 @@ from choiceledger.tasks.search.members import MemberSearch
 from choiceledger.tasks.search.session import SearchSession
 from choiceledger.tasks.search.statistics import MoveQuery, ScoreDifferences
 
-_MAX_BATCH_SIZE = 64
+_MAX_BATCH_SIZE = 100
 _MAX_ROUND_COUNT = 8
 # Noise alone rejects a short move 15% of the time, and this many times once in 10**10 members.
 _LAST_MOVE_ATTEMPT_COUNT = 12
 # Of the base's variance: the most and the least that the differences aim to add to it.
 _MAX_ADDED_VARIANCE, _MIN_ADDED_VARIANCE = 0.1, 4e-4
 # The part of a difference's squared norm that is not linear in the member's offset.
-_NONLINEAR_FRACTION = 0.03
-_SCORE_LAYER_COUNT, _VARIATION_LAYER_COUNT = 7, 3
+_NONLINEAR_FRACTION = 0.003
+# Of the scores, the variances and the curvatures together.
+_MIN_LAYER_COUNT, _MAX_LAYER_COUNT = 9, 16
 # Of the scores' cost.
 _NORM_COST, _VARIATION_COST, _GAIN_COST = 0.1, 0.1, 0.05
 # Of a batch's remaining budget, for a round that only steers, and for one that may be the last.
 _STEERING_FRACTION, _FINAL_FRACTION = 0.15, 0.8
-_STEERING_VARIANCE_RATIO = 12
+# The variance of a round that only steers, over the target.
+_STEERING_VARIANCE_RATIO = 8
 # Up to this whitened distance, an incumbent shares its draws with the move.
 _MAX_ANCHOR_DISTANCE = 0.05
 # The root mean square change of a utility over which the curvature is not measured again.
-_MAX_VARIATION_DISTANCE = 0.03
+_MAX_VARIATION_DISTANCE = 0.09
 
 
 def count_batches(member_count: int, size: int) -> int:
     """size is the number of the base's parameters."""
-    word_count = size * (_SCORE_LAYER_COUNT + 2 * _VARIATION_LAYER_COUNT) + 1
-    batch_size = min((MAX_WORD_COUNT - _SCORE_LAYER_COUNT) // word_count, _MAX_BATCH_SIZE)
+    batch_size = (MAX_WORD_COUNT - _MIN_LAYER_COUNT) // (size * _MIN_LAYER_COUNT + 1)
+    batch_size = min(batch_size, _MAX_BATCH_SIZE)
     return math.ceil(member_count / batch_size)
 
 
@@ -65,7 +67,7 @@ def fit_members(
     size = len(base.point)
     variance, noise_variance = np.trace(base.covariance), np.trace(base.noise_covariance)
     target = np.clip(noise_variance / variance, _MIN_ADDED_VARIANCE, _MAX_ADDED_VARIANCE)
-    # The norm of a trip's Hessian times a unit offset is about the root of size.
+    # A trip's Hessian times a unit offset has a norm of about the root of size.
     rounds = _Rounds(session, base, target * variance / size, math.sqrt(size / base.trip_count))
     pending = [member for member in members if member.error_variance > rounds.target_variance]
     for count in range(count_batches(len(pending), size), 0, -1):
@@ -75,7 +77,7 @@ def fit_members(
         member
         for member in members
         if not member.is_distant
-        if member.extrapolation_variance < max(variance / size, member.error_variance / 2)
+        if member.extrapolation_variance < max(4 * variance / size, member.error_variance / 2)
     ]
     for _ in range(_LAST_MOVE_ATTEMPT_COUNT):
         if moving := [x for x in converged if (x.incumbent != x.optimum).any()]:
@@ -92,6 +94,7 @@ class _Rounds:
         target_variance: per axis, of a member's error from the differences.
         norm_factor: a difference's typical norm over the length of its offset.
         cap_factor: the clip norm that explains a release's error, over that typical norm.
+        knot_factor: likewise the first of five knots.
     """
 
     session: SearchSession
@@ -99,34 +102,33 @@ class _Rounds:
     target_variance: float
     norm_factor: float
     cap_factor: float = 3.0
+    knot_factor: float = 1.0
 
     def fit_batch(self, members: list[MemberSearch], rho_units: float) -> Procedure[None]:
         """A round only steers while the extrapolation from its points would add to the error."""
         floor_units, tolerance = self.session.remaining_units - rho_units, self.target_variance
         for remaining_count in range(_MAX_ROUND_COUNT, 0, -1):
-            if not members:
-                return
             points = [member.propose_move() for member in members]
-            mixing_matrix, norm, noise_factors = self._choose_mixing(members, points)
-            clip_norm = self.cap_factor * self.norm_factor * norm * noise_factors.mean()
+            mixing = _choose_mixing(np.array([*map(MemberSearch.compute_offset, members, points)]))
+            clip_norm = self.cap_factor * self.norm_factor * mixing.norm * mixing.noise_factor
             budget = (self.session.remaining_units - floor_units) / (1 + 4 * _NORM_COST)
             extrapolation = np.median(
                 [x.forecast_extrapolation(x.expected_distance) for x in members]
             )
             affordable = (clip_norm * self.session.compute_noise(_FINAL_FRACTION * budget)) ** 2
-            is_steering = remaining_count > 2 and extrapolation > max(tolerance, affordable) / 2
-            noise = math.sqrt(tolerance / 2 * (_STEERING_VARIANCE_RATIO if is_steering else 1))
+            is_steering = remaining_count > 2 and extrapolation > max(tolerance / 2, affordable)
+            noise = math.sqrt(tolerance * (_STEERING_VARIANCE_RATIO if is_steering else 2 / 3))
             fraction = _STEERING_FRACTION if is_steering else _FINAL_FRACTION
             cost = min(self.session.compute_cost(clip_norm, noise), fraction * budget)
-            yield from self._run_round(members, points, mixing_matrix, norm, cost, is_steering)
+            yield from self._run_round(members, points, mixing, max(cost, 1.0), is_steering)
             if not is_steering:
-                tolerance = max(tolerance, 2 * affordable)
-            members = [
-                member
-                for member in members
-                if member.error_variance > tolerance or self._needs_variation(member, 3)
-                if not (member.is_distant and not self._needs_variation(member, 3))
-            ]
+                # Another round has only a quarter of this one's budget.
+                variances = [member.gradients[-1].noise_variance for member in members]
+                is_affordable = cost < fraction * budget / 4
+                tolerance = max(tolerance, 0 if is_affordable else 1.5 * max(variances))
+                members = [x for x in members if not self._is_finished(x, 1.5 * tolerance)]
+            if not members:
+                return
 
     def test_moves(
         self,
@@ -176,86 +178,112 @@ class _Rounds:
             member.is_overshooting = result.sums[word_index] < -2 * temperature
         return releases, result
 
-    def _needs_variation(self, member: MemberSearch, factor: float = 1.0) -> bool:
-        if member.variation_point is None:
-            return True
+    def _is_finished(self, member: MemberSearch, tolerance: float) -> bool:
+        assert member.variation_point is not None
         step = member.compute_offset(member.optimum) - member.compute_offset(member.variation_point)
-        limit = factor * _MAX_VARIATION_DISTANCE * math.sqrt(self.base.trip_count)
-        return bool(np.linalg.norm(step) > max(limit, 2 * np.trace(self.base.covariance) ** 0.5))
-
-    def _choose_mixing(
-        self, members: Sequence[MemberSearch], points: Sequence[FloatArray]
-    ) -> tuple[FloatArray, float, FloatArray]:
-        """Return the matrix with the least total noise, the norm of its result, and noise factors.
-
-        For rows with the Gram matrix G, that matrix is G to the power of -1/4.
-        """
-        offsets = np.array([*map(MemberSearch.compute_offset, members, points)])
-        products = offsets @ offsets.T
-        squares = np.diag(products) + np.diag(products).mean() / 8 + 1e-30
-        values, vectors = np.linalg.eigh(products + _NONLINEAR_FRACTION * np.diag(squares))
-        noise_factors = np.sqrt(vectors**2 @ np.sqrt(values))
-        return vectors / values**0.25 @ vectors.T, np.sqrt(values).sum() ** 0.5, noise_factors
+        limit = _MAX_VARIATION_DISTANCE * math.sqrt(self.base.trip_count)
+        if np.linalg.norm(step) > max(limit, 2 * np.trace(self.base.covariance) ** 0.5):
+            return False
+        has_variation = member.has_curvature or not member.needs_curvature
+        return member.is_distant or (has_variation and member.error_variance < tolerance)
 
     def _run_round(
         self,
         members: Sequence[MemberSearch],
         points: Sequence[FloatArray],
-        mixing_matrix: FloatArray,
-        norm: float,
+        mixing: "_Mixing",
         cost: float,
         is_steering: bool,
     ) -> Procedure[None]:
-        base, session, cost = self.base, self.session, max(cost, 1.0)
-        count, knot = len(members) * len(base.point), self.norm_factor * norm
-        blocks = [
-            Block("scores", count, knot / 2, cost, _SCORE_LAYER_COUNT, is_weighted=True),
-            Block("score_norm", 1, knot / 2, _NORM_COST * cost, _SCORE_LAYER_COUNT),
-        ]
-        embeddings = None
-        if not is_steering and any(map(self._needs_variation, members)):
-            embeddings = np.array([member.spread_embedding() for member in members])
-            blocks += [
-                Block(name, count, 3 * knot, _VARIATION_COST * cost, _VARIATION_LAYER_COUNT, 4.0)
-                for name in ("curvatures", "variances")
-            ]
-        normals = np.array([member.normal for member in members])
+        base, session = self.base, self.session
+        flags = tuple(member.needs_curvature and not is_steering for member in members)
+        embeddings = np.array([member.spread_embedding() for member in members])
         differences = ScoreDifferences(
-            base.scales.coordinates, base.point, base.axes, normals, mixing_matrix, embeddings
+            base.scales.coordinates, base.point, base.axes, mixing.matrix, embeddings, flags
         )
+        blocks = self._create_blocks(len(members), mixing.norm, cost, any(flags))
         releases, result = yield from self.test_moves(
             members, points, _GAIN_COST * cost, blocks, differences
         )
-        context, inverse = session.context, np.linalg.inv(mixing_matrix).astype(np.float64)
-        capped_count = count_capped_residents(context.rho_units, context.resident_count)
-        capped_share = TUNING.capped_share_ratio * capped_count / context.resident_count
-        scores = estimate_clipped_mean(
-            releases["scores"], releases["score_norm"], capped_share=capped_share
-        )
-        if embeddings is not None:
-            curvatures, variances = (
-                _shrink_rows(*_unmix_rows(estimate_clipped_mean(releases[name]), inverse))
-                for name in ("curvatures", "variances")
+        context = session.context
+        variances, curvatures = (
+            _shrink_rows(*_unmix_rows(estimate_clipped_mean(release), mixing.inverse))
+            for release in (
+                releases["variances"],
+                releases.get("curvatures", releases["variances"]),
             )
-            for member, point, *changes in zip(members, points, curvatures, variances, strict=True):
-                ratios = 1 + changes[1] / member.compute_score_variances(context.resident_count)
-                member.add_variation(point, changes[0], ratios)
-        mean_norm = estimate_mean_norm(releases["score_norm"]) or knot
-        self.norm_factor = float(np.clip(mean_norm, knot / 4, None)) / norm
+        )
+        for index, member in enumerate(members):
+            ratios = 1 + variances[index] / member.compute_score_variances(context.resident_count)
+            member.add_variation(points[index], ratios, curvatures[index] if flags[index] else None)
+        release, norms = releases["scores"], releases["score_norm"]
+        scores = estimate_clipped_mean(release, norms, capped_share=session.capped_share)
+        mean_norm = max(estimate_mean_norm(norms), release.knots[0] / 8)
         error = math.sqrt(np.mean(scores.error**2))
-        self.cap_factor = error / session.compute_noise(cost) / (self.norm_factor * norm)
+        self.norm_factor = mean_norm / mixing.norm
+        self.cap_factor = error / session.compute_noise(cost) / mean_norm
+        self.knot_factor = max(scores.cap / mean_norm / 4, 1.0)
+        # The residents beyond the last knot are taken to add as much as its layer does.
+        last_squares = release.layers[-1] ** 2 - 2 * release.noise[-1] ** 2
+        lost_variances = np.mean(
+            (mixing.inverse @ release.layers[-1].reshape(len(members), -1)) ** 2, 1
+        )
+        lost_variances *= max(last_squares.sum(), 0) / max(np.sum(release.layers[-1] ** 2), 1e-300)
         # Absent residents and departures affect a difference in proportion to its size.
         changed_share = (result.changed_count - base.changed_count) / result.eligible_count
         absence_factor = (
-            releases["scores"].absence.compute_variances(np.ones(1))[0]
+            release.absence.compute_variances(np.ones(1))[0]
             + compute_outage_ratios(changed_share, base.scales.active_fraction) ** 2
             + (1 / result.cohort_size - 1 / result.eligible_count)
         )
-        rows = zip(members, points, *_unmix_rows(scores, inverse), strict=True)
-        for member, point, difference, variance in rows:
-            member.add_gradient(point, difference, variance)
+        rows, variances = _unmix_rows(scores, mixing.inverse)
+        for index, (member, point) in enumerate(zip(members, points, strict=True)):
+            member.add_gradient(point, rows[index], variances[index] + lost_variances[index])
             square = self.norm_factor**2 * np.mean(member.compute_offset(point) ** 2)
             member.absence_variance = float(2 * absence_factor * square)
+
+    def _create_blocks(
+        self, member_count: int, mixed_norm: float, cost: float, has_curvature: bool
+    ) -> list[Block]:
+        """A batch with fewer members has room for more layers."""
+        size, norm = member_count * len(self.base.point), self.norm_factor * mixed_norm
+        names = ("variances", "curvatures")[: 1 + has_curvature]
+        layer_count = min((MAX_WORD_COUNT - member_count) // (size + 1), _MAX_LAYER_COUNT)
+        variation_count = max(layer_count // 4, 2)
+        layer_count -= len(names) * variation_count
+        knot = self.knot_factor * norm / 2 ** max((layer_count - 5) // 2, 0)
+        return [
+            Block("scores", size, knot, cost, layer_count, is_weighted=True),
+            Block("score_norm", 1, knot, _NORM_COST * cost, layer_count),
+            *(
+                Block(x, size, 8 * norm, _VARIATION_COST * cost, variation_count, 4.0)
+                for x in names
+            ),
+        ]
+
+
+class _Mixing(NamedTuple):
+    """The matrix that multiplies a batch's rows before they are clipped.
+
+    Attributes:
+        norm: that of the mixed offsets.
+        noise_factor: the mean over the members of the noise in a row, over that in a mixed one.
+    """
+
+    matrix: FloatArray
+    inverse: FloatArray
+    norm: float
+    noise_factor: float
+
+
+def _choose_mixing(offsets: FloatArray) -> _Mixing:
+    """For rows with the Gram matrix G, G to the power of -1/4 gives the least total noise."""
+    products = offsets @ offsets.T
+    squares = np.diag(products) + np.diag(products).mean() / 8 + 1e-30
+    values, vectors = np.linalg.eigh(products + _NONLINEAR_FRACTION * np.diag(squares))
+    matrix, inverse = (vectors * values**power @ vectors.T for power in (-1 / 4, 1 / 4))
+    roots = np.sqrt(values)
+    return _Mixing(matrix, inverse, math.sqrt(roots.sum()), math.sqrt(roots.mean()))
 
 
 def _unmix_rows(mean: ClippedMean, inverse: FloatArray) -> tuple[FloatArray, FloatArray]:

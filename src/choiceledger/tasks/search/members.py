@@ -24,14 +24,16 @@ from choiceledger.tasks.search.statistics import compute_ridges
 
 # The relative change of the Hessian per root mean square change of a utility, and its least value.
 _CURVATURE_SLOPE, _MIN_CURVATURE_CHANGE = 1.0, 0.03
-# The error from a changed Hessian is spread over about this many axes.
-_AFFECTED_AXIS_COUNT = 4
+# The error from a changed Hessian is spread over about this fraction of the axes.
+_AFFECTED_FRACTION = 1 / 4
 # A member whose curvature along a ridge changes by more than this needs a Hessian of its own.
 _MIN_CURVATURE_RATIO, _MAX_CURVATURE_RATIO = 0.6, 3.0
+# Of the Hessian along the member's steps, and of the scores' standard deviations.
+_NEGLIGIBLE_CHANGE = 0.1
 # Added to the unit diagonal of the ridges' squared correlations.
 _RIDGE_REGULARIZATION = 0.03
 # A change of the gradient updates the Hessian if it is this many times its noise.
-_MIN_SECANT_RATIO = 5.0
+_MIN_SECANT_RATIO = 10.0
 # The beginnings of the base's warnings that concern its members too.
 _SHARED_WARNINGS = "about ", "sensitive "
 
@@ -56,6 +58,7 @@ class MemberSearch:
         error_variance: what the differences add to each axis' variance, noise and extrapolation.
         absence_variance: likewise, for the residents who were absent from their queries.
         variation_point: where the changes of the curvature and the scores' variance were measured.
+        has_curvature: whether that included the curvature.
     """
 
     index: int
@@ -66,6 +69,7 @@ class MemberSearch:
     extrapolation_variance: float = 0.0
     absence_variance: float = 0.0
     variation_point: FloatArray | None = None
+    has_curvature: bool = False
     is_overshooting: bool = False
     gradients: list[_Gradient] = field(default_factory=list)
 
@@ -85,7 +89,6 @@ class MemberSearch:
         self._origin = np.linalg.solve(base.axes, base.point)
         self.span, triangle = np.linalg.qr(np.linalg.solve(base.axes, self.embedding))
         self._basis = WhiteningBasis(np.linalg.inv(triangle), np.ones(len(triangle)), 1.0)
-        self.normal = self.span @ (self.span.T @ self._origin) - self._origin
         self._hessian, self._variance_ratios = np.eye(size), np.ones(len(triangle))
         self._curvature_ratios, self._observed_change = np.ones(size), math.nan
         self.gradients.append(_Gradient(np.zeros(size), base.gradient, 0.0))
@@ -97,12 +100,19 @@ class MemberSearch:
     def is_distant(self) -> bool:
         """Whether the base's Hessian is too far from this member's to give it intervals."""
         ratios = self._curvature_ratios
-        return bool(ratios.min() < _MIN_CURVATURE_RATIO or ratios.max() > _MAX_CURVATURE_RATIO)
+        is_changed = ratios.min() < _MIN_CURVATURE_RATIO or ratios.max() > _MAX_CURVATURE_RATIO
+        return self.has_curvature and bool(is_changed)
+
+    @property
+    def needs_curvature(self) -> bool:
+        """Simulated second differences take three times as long, so they need a sign of change."""
+        change = max(np.abs(np.log(self._variance_ratios)).max() / 2, self._observed_change)
+        return self.model.mixing == "none" or bool(change > _NEGLIGIBLE_CHANGE)
 
     @property
     def expected_distance(self) -> float:
         """The whitened distance from optimum to the true one, from extrapolation."""
-        return math.sqrt(self.extrapolation_variance * _AFFECTED_AXIS_COUNT)
+        return math.sqrt(self.extrapolation_variance * _AFFECTED_FRACTION * len(self.span))
 
     def compute_offset(self, point: FloatArray) -> FloatArray:
         offset: FloatArray = self.span @ self._basis.convert_step(point) - self._origin
@@ -133,9 +143,15 @@ class MemberSearch:
         return move
 
     def add_variation(
-        self, point: FloatArray, curvature_changes: FloatArray, variance_ratios: FloatArray
+        self, point: FloatArray, variance_ratios: FloatArray, curvature_changes: FloatArray | None
     ) -> None:
-        """Use the smallest change of the Hessian that has curvature_changes along the ridges."""
+        """Use the smallest change of the Hessian that has curvature_changes along the ridges.
+
+        Without those, the curvature falls with the scores' variance, and does not rise.
+        """
+        self.has_curvature = curvature_changes is not None
+        if curvature_changes is None:
+            curvature_changes = np.minimum(variance_ratios - 1, 0)
         ridges = compute_ridges(self._basis.axes) @ self.span.T
         products = (ridges @ ridges.T) ** 2 + _RIDGE_REGULARIZATION * np.eye(len(ridges))
         self._curvature_ratios = (1 + curvature_changes[self.slots]).clip(1 / 8)
@@ -212,12 +228,12 @@ class MemberSearch:
     def forecast_extrapolation(self, distance: float) -> float:
         """Return the variance per axis from carrying a gradient over a whitened distance."""
         base = self.base
-        change = 2 * self._observed_change
+        change = 1.5 * self._observed_change
         if math.isnan(change):
             change = self._forecast_change(self.compute_offset(self.optimum))
         change = min(max(change, _MIN_CURVATURE_CHANGE), 1)
-        return distance**2 * (
-            base.hessian_error**2 / len(base.point) + change**2 / _AFFECTED_AXIS_COUNT
+        return (
+            distance**2 * (base.hessian_error**2 + change**2 / _AFFECTED_FRACTION) / len(base.point)
         )
 
     def _forecast_change(self, offset: FloatArray) -> float:

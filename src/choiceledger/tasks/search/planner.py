@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 # Of what the fits cost.
 _RANKING_COST = 0.04
 # Of a base fit's cost, for one batch of differences. Several cost the root of their number more.
-_BATCH_COST = 0.22
+_BATCH_COST = 0.3
 _MAX_PROGRESS = 0.99
 _NOT_FITTED = "not converged: {} (the search ended before this model was fitted; raise epsilon)"
 _BASE_FAILED = "not converged: {} (the fit of its base model gave no standard errors: "

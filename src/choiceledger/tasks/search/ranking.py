@@ -4,8 +4,9 @@ An estimate's log-likelihood falls short of the maximum by a quadratic form in i
 Members of one base share most of that error, so their shortfalls are strongly correlated.
 """
 
+import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -13,21 +14,26 @@ import numpy as np
 import scipy
 
 from choiceledger.estimation.session import Procedure
-from choiceledger.queries.blocks import Block
-from choiceledger.queries.clipped_mean import estimate_clipped_mean
+from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
+from choiceledger.tasks.common.norms import get_share_noise
 from choiceledger.tasks.search.members import MemberSearch
 from choiceledger.tasks.search.results import MemberRank
 from choiceledger.tasks.search.session import SearchSession
 from choiceledger.tasks.search.statistics import RankingQuery
 
 _LAYER_COUNT = 12
+# In standard deviations of a layer's noise, the residents who may be beyond the cap unnoticed.
+_HIDDEN_NOISE_RATIO = 1.25
 # Of a total log-likelihood. Nodes compute in float32.
 _ROUNDING_ERROR = 0.05
 # The part of a gain's square that is not linear in the member's offset.
-_NONLINEAR_FRACTION = 0.03
+_NONLINEAR_FRACTION = 0.003
+# The relative error of the log-likelihood that the base's Hessian predicts, from its change.
+_QUADRATIC_ERROR, _ANGLE_DECAY = 0.5, 3.0
 
 
 @dataclass(frozen=True)
@@ -53,7 +59,7 @@ def rank_members(
 ) -> Procedure[tuple[list[Estimate], list[MemberRank]]]:
     """Return the fits' estimates with their log-likelihoods, and their ranks."""
     roots = list({id(root): root for root in (fit.base or fit for fit in fits)}.values())
-    children = [fit for fit in fits if fit.base]
+    children = [fit for root in roots for fit in fits if fit.base is root]
     points = sorted([*roots, *children], key=lambda point: point.union_index)
     indices, identity = {id(x): index for index, x in enumerate(points)}, np.eye(len(points))
 
@@ -65,13 +71,19 @@ def rank_members(
         contrasts["bases"] = scipy.linalg.helmert(len(roots)) @ select_rows(roots)
         blocks.append(Block("bases", len(roots) - 1, 1 / 16, 1.0, _LAYER_COUNT, is_weighted=True))
     if children:
-        mixing_matrix, norm = _choose_mixing([fit.search for fit in children if fit.search])
+        searches = [fit.search for fit in children if fit.search]
+        mixing_matrix, norm = _choose_mixing(searches)
         rows = select_rows(children) - select_rows([fit.base for fit in children])
         contrasts["members"] = mixing_matrix @ rows
         blocks.append(Block("members", len(rows), norm / 4, 1.0, _LAYER_COUNT, is_weighted=True))
     gains, covariance = np.zeros(len(points)), np.zeros_like(identity)
     if blocks:
         gains, covariance = yield from _measure_gains(session, points, blocks, contrasts, rho_units)
+    if children:
+        predicted, errors = _predict_gains(searches, session.cohort_size)
+        kalman_gain = np.linalg.solve(rows @ covariance @ rows.T + errors, rows @ covariance).T
+        gains = gains + kalman_gain @ (predicted - rows @ gains)
+        covariance = covariance - kalman_gain @ rows @ covariance
     own, bases = select_rows(fits), select_rows([fit.base or fit for fit in fits])
     shortfalls, shortfall_covariance = _compute_shortfalls(fits, session.context.resident_count)
     variances = np.vecdot((own - bases) @ covariance, own - bases)
@@ -93,17 +105,44 @@ def _choose_mixing(searches: Sequence[MemberSearch]) -> tuple[FloatArray, float]
 
     A resident's gain is their score times the offset, minus half of its square times their trips.
     """
-    offsets = [search.compute_offset(search.optimum) for search in searches]
-    groups = {id(search.base): len(search.normal) for search in searches}
-    starts = dict(zip(groups, np.cumsum([0, *groups.values()]), strict=False))
-    features = np.zeros((len(offsets), sum(groups.values())))
-    for row, search, offset in zip(features, searches, offsets, strict=True):
-        row[starts[id(search.base)] :][: len(offset)] = offset
-    squares = np.vecdot(features, features)
-    products = features @ features.T + np.outer(squares, squares) / 4
+    products = scipy.linalg.block_diag(*(x @ x.T for _, x in _group_offsets(searches)))
+    products += np.outer(np.diag(products), np.diag(products)) / 4
     floors = np.diag(products) + np.diag(products).mean() / 8 + 1e-30
     values, vectors = np.linalg.eigh(products + _NONLINEAR_FRACTION * np.diag(floors))
     return vectors / values**0.25 @ vectors.T, np.sqrt(values).sum() ** 0.5
+
+
+def _group_offsets(
+    searches: Sequence[MemberSearch],
+) -> Iterator[tuple[list[MemberSearch], FloatArray]]:
+    """Yield each run of searches with one base, and the offsets of their estimates as rows."""
+    for _, items in itertools.groupby(searches, lambda search: id(search.base)):
+        group = list(items)
+        yield group, np.array([search.compute_offset(search.optimum) for search in group])
+
+
+def _predict_gains(searches: Sequence[MemberSearch], count: int) -> tuple[FloatArray, FloatArray]:
+    """Return the gains in the bases' quadratic models, and the covariance of their errors.
+
+    This is a second measurement. It is far more precise than the first for a small gain, and for
+    the difference between two members that are near each other.
+    """
+    means, covariances = [], []
+    for group, offsets in _group_offsets(searches):
+        base, products = group[0].base, offsets @ offsets.T
+        noise, squares = base.noise_covariance, np.diag(products)
+        # The base's error lengthens an offset, and its true gradient points along that error.
+        biases = np.trace(noise) - [np.sum(x.span * (noise @ x.span)) for x in group]
+        means.append(offsets @ base.gradient - squares / 2 + biases)
+        # The relative errors of two offsets are the more alike, the smaller their angle.
+        cosines = products / np.sqrt(np.outer(squares, squares) + 1e-300)
+        covariance = np.outer(squares, squares) / 4 * np.exp(_ANGLE_DECAY * (cosines - 1))
+        covariance *= _QUADRATIC_ERROR**2 + base.hessian_error**2
+        covariance += offsets @ noise @ offsets.T
+        own = [x.error_variance * x.span.shape[1] for x in group]
+        covariances.append(covariance + np.outer(biases, biases) / 4 + np.diag(np.square(own)))
+    covariance = count**2 * scipy.linalg.block_diag(*covariances)
+    return count * np.concatenate(means), covariance + _ROUNDING_ERROR**2 * np.eye(len(covariance))
 
 
 def _measure_gains(
@@ -132,10 +171,28 @@ def _measure_gains(
         contrasts,
     )
     releases, result = yield from session.run_query(query)
-    means = [estimate_clipped_mean(releases[x], releases[f"{x}_norm"]) for x in contrasts]
+    means = [
+        estimate_clipped_mean(releases[x], releases[f"{x}_norm"], capped_share=session.capped_share)
+        for x in contrasts
+    ]
+    releases_by_mean = [releases[name] for name in contrasts]
     inverse = result.cohort_size * np.linalg.pinv(np.vstack([*contrasts.values()]))
-    covariance = scipy.linalg.block_diag(*(mean.compute_covariance() for mean in means))
+    covariance = scipy.linalg.block_diag(
+        *map(_compute_uncapped_covariance, means, releases_by_mean)
+    )
     return inverse @ np.concatenate([x.values for x in means]), inverse @ covariance @ inverse.T
+
+
+def _compute_uncapped_covariance(mean: ClippedMean, release: Release) -> FloatArray:
+    """Allow for the residents beyond the cap, who may hold twice the cap each on average.
+
+    Long diaries point along the mean, and those with a rare attribute in any direction.
+    """
+    bias = mean.cap * max(mean.capped_share, _HIDDEN_NOISE_RATIO * get_share_noise(release))
+    size, square = len(mean.values), mean.values @ mean.values + 1e-300
+    shape = np.outer(mean.values, mean.values) / square + np.eye(size) / size
+    covariance: FloatArray = mean.compute_covariance() + bias**2 * shape
+    return covariance
 
 
 def _compute_shortfalls(

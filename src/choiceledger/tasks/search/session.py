@@ -7,9 +7,11 @@ from dataclasses import dataclass, field, replace
 import msgspec
 import numpy as np
 
+from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.planner import FitPlanner
 from choiceledger.estimation.session import Procedure
 from choiceledger.estimation.task import FitTask
+from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, JobContext, QueryPlan, StepResult
@@ -51,6 +53,16 @@ class SearchSession:
     @property
     def spent_units(self) -> int:
         return self.context.rho_units - self.remaining_units
+
+    @property
+    def capped_share(self) -> float:
+        """The share of the residents whose vectors a mean shortens, as in an ordinary fit."""
+        count = self.context.resident_count
+        return (
+            TUNING.capped_share_ratio
+            * count_capped_residents(self.context.rho_units, count)
+            / count
+        )
 
     def compute_noise(self, rho_units: float) -> float:
         """Return the noise in a mean of vectors with a clip norm of 1."""

@@ -41,7 +41,7 @@ class ScoreDifferences(_Statistic, frozen=True):
     Each block but the norm has one row per member, and is multiplied by mixing_matrix.
 
     Blocks:
-        scores: the differences along axes, without their multiple of normals.
+        scores: the differences along axes. Only a row's part within its member is kept.
         score_norm: the norm of that block.
         curvatures: the negated second differences along each member's `compute_ridges`, minus the
             base's along its own.
@@ -50,17 +50,17 @@ class ScoreDifferences(_Statistic, frozen=True):
     Attributes:
         point: the base's, in coordinates.
         axes: as columns. They whiten the base's Hessian.
-        normals: each member's nearest point, along axes. Its own parameters have no component.
         embeddings: shape (member_count, size, size). Each maps a member's point, whose
             parameters are spread over the columns that are not zero, to the base's.
+        has_curvature: per member, whether it takes second differences.
     """
 
     coordinates: Coordinates
     point: FloatArray
     axes: FloatArray
-    normals: FloatArray
     mixing_matrix: FloatArray
-    embeddings: FloatArray | None = None
+    embeddings: FloatArray
+    has_curvature: tuple[bool, ...]
 
 
 class MoveQuery(_Statistic, frozen=True, tag="search/moves/1"):

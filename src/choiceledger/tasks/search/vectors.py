@@ -35,6 +35,7 @@ from choiceledger.tasks.search.statistics import (
     FitQuery,
     MoveQuery,
     RankingQuery,
+    ScoreDifferences,
     Subspace,
     compute_ridges,
     decode_statistic,
@@ -103,64 +104,114 @@ class _EmbeddedLikelihood:
         return self._likelihood.score_candidates(candidates, rows, *arguments, **options)
 
 
+class _Iteration:
+    """A move, its incumbent and its probes, whose offsets are rows along the base's axes."""
+
+    def __init__(
+        self,
+        move: FloatArray,
+        incumbent: FloatArray,
+        is_near: bool,
+        differences: ScoreDifferences | None,
+        ridges: FloatArray | None = None,
+    ) -> None:
+        """With ridges, the probes go both ways along those, and measure the curvature too."""
+        probes = offsets = np.empty((0, len(move)))
+        if differences:
+            offsets = _FIRST_DIFFERENCE_LENGTH * np.eye(len(move))
+            if ridges is not None:
+                offsets = _SECOND_DIFFERENCE_LENGTH * np.vstack([ridges, -ridges])
+            coordinates = differences.coordinates
+            points = coordinates.convert_to_point(move) + offsets @ differences.axes.T
+            probes = coordinates.convert_to_probes(points)
+        self.has_curvature, self._score_weights = ridges is not None, np.linalg.pinv(offsets).T
+        self._candidates = np.vstack([move, incumbent, probes])
+        self._anchors = (0, int(not is_near)) + (0,) * len(probes)
+
+    def evaluate_rows(
+        self, likelihood: _EmbeddedLikelihood, rows: Rows, weights: FloatArray
+    ) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return the move's gains, its scores, and its curvatures or zeros."""
+        values = likelihood.score_candidates(
+            self._candidates, rows, anchors=self._anchors, needs_second_order=self.has_curvature
+        )
+        gains = weights * values.differences
+        scores = gains[:, 2:] @ self._score_weights
+        curvatures = np.zeros_like(scores)
+        if self.has_curvature:
+            curvatures -= np.add(*np.hsplit(gains[:, 2:], 2)) / _SECOND_DIFFERENCE_LENGTH**2
+        return -gains[:, 1], scores, curvatures
+
+
 class _MoveEvaluator:
-    """The candidates of a MoveQuery, and the linear maps from their gains to its blocks."""
+    """The iterations of a MoveQuery, and the linear maps from their results to its blocks."""
 
     def __init__(self, moves: MoveQuery) -> None:
-        self.moves = moves
-        centres, incumbents = moves.moves, moves.incumbents
-        probes = np.empty((len(centres), 0, centres.shape[1]))
-        if differences := moves.differences:
-            coordinates, axes = differences.coordinates, differences.axes
-            offsets = _FIRST_DIFFERENCE_LENGTH * np.eye(len(axes))[None]
-            if differences.embeddings is not None:
-                embeddings = [*differences.embeddings, np.eye(len(axes))]
-                self._ridges = np.array([_complete_ridges(axes, matrix) for matrix in embeddings])
-                self._is_used = differences.embeddings.any(axis=1)
-                offsets = _SECOND_DIFFERENCE_LENGTH * np.hstack([self._ridges, -self._ridges])
-            self._score_weights = np.linalg.pinv(offsets).mT
-            base = coordinates.convert_to_parameters(differences.point)
-            centres, incumbents = np.vstack([centres, base]), np.vstack([incumbents, base])
-            points = coordinates.convert_to_point(centres)[:, None] + offsets @ axes.T
-            probes = coordinates.convert_to_probes(points)
-        self._candidates = np.concatenate([centres[:, None], incumbents[:, None], probes], axis=1)
-        self._anchors = [(0, int(not x)) + (0,) * probes.shape[1] for x in (*moves.is_near, True)]
+        self.moves, differences = moves, moves.differences
+        probed_ridges: list[FloatArray | None] = [None] * len(moves.moves)
+        if differences:
+            axes, flags = differences.axes, differences.has_curvature
+            self._ridges = np.array([_complete_ridges(axes, x) for x in differences.embeddings])
+            probed_ridges = [
+                x if flag else None for x, flag in zip(self._ridges, flags, strict=True)
+            ]
+            base = differences.coordinates.convert_to_parameters(differences.point)
+            # A member and its base need the same kind of probes, so that their errors cancel.
+            self._base_iterations = {
+                flag: _Iteration(
+                    base, base, True, differences, compute_ridges(axes) if flag else None
+                )
+                for flag in sorted(set(flags))
+            }
+            self._is_used = np.count_nonzero(differences.embeddings, axis=1) > 0
+            self._owners = owners = np.nonzero(~self._is_used)[0]
+            self._normals = normals = self._ridges[~self._is_used]
+            self._metric = differences.mixing_matrix.T @ differences.mixing_matrix
+            products = self._metric[np.ix_(owners, owners)] * (normals @ normals.T)
+            self._inverse_products = np.linalg.inv(products)
+        self._iterations = [
+            _Iteration(move, incumbent, is_near, differences, ridges)
+            for move, incumbent, is_near, ridges in zip(
+                moves.moves, moves.incumbents, moves.is_near, probed_ridges, strict=True
+            )
+        ]
 
     def compute_blocks(self, likelihood: _EmbeddedLikelihood, rows: Rows) -> dict[str, FloatArray]:
         moves, differences = self.moves, self.moves.differences
-        has_variation = differences is not None and differences.embeddings is not None
-        # Shape (row_count, centre_count, candidate_count). The base is the last centre.
-        gains = np.stack(
-            [
-                likelihood.score_candidates(
-                    candidates, rows, anchors=anchors, needs_second_order=has_variation
-                ).differences
-                for candidates, anchors in zip(self._candidates, self._anchors, strict=False)
-            ],
-            axis=1,
-        )
-        gains *= likelihood.weights[rows, None, None] / moves.mean_weight
-        blocks = {f"gain.{x}": -gains[:, row, 1] for row, x in enumerate(moves.member_indices)}
+        weights = likelihood.weights[rows, None] / moves.mean_weight
+        results = [item.evaluate_rows(likelihood, rows, weights) for item in self._iterations]
+        # Shapes (member_count, row_count) and (member_count, row_count, size).
+        gains, scores, curvatures = map(np.array, zip(*results, strict=True))
+        blocks = {
+            f"gain.{x}": values for x, values in zip(moves.member_indices, gains, strict=True)
+        }
         if differences is None:
             return blocks
-        scores = (gains[..., 2:].swapaxes(0, 1) @ self._score_weights).swapaxes(0, 1)
-        normals = differences.normals
-        changes = scores[:, :-1] - scores[:, -1:]
-        # A diary's length scales its whole row of changes along normals, which no member needs.
-        lengths = np.tensordot(changes, normals) / max(np.sum(normals**2), 1e-300)
-        blocks["scores"] = differences.mixing_matrix @ (changes - lengths[:, None, None] * normals)
-        blocks["score_norm"] = compute_norms(blocks["scores"])
-        if has_variation:
-            sums = np.add(*np.split(gains[..., 2:], 2, axis=2)) / _SECOND_DIFFERENCE_LENGTH**2
-            ridges = self._ridges[:-1].mT
-            squares = (scores[:, :-1].swapaxes(0, 1) @ ridges) ** 2 - (scores[:, -1] @ ridges) ** 2
-            rows_by_name = {
-                "curvatures": sums[:, -1:] - sums[:, :-1],
-                "variances": squares.swapaxes(0, 1),
-            }
-            for name, values in rows_by_name.items():
-                blocks[name] = differences.mixing_matrix @ (values * self._is_used)
-        return blocks
+        bases = {
+            flag: iteration.evaluate_rows(likelihood, rows, weights)[1:]
+            for flag, iteration in self._base_iterations.items()
+        }
+        base_scores, base_curvatures = np.stack(
+            [bases[flag] for flag in differences.has_curvature], axis=1
+        )
+        ridges = self._ridges.mT
+        changes = {
+            "scores": self._remove_normals(scores - base_scores),
+            "variances": ((scores @ ridges) ** 2 - (base_scores @ ridges) ** 2)
+            * self._is_used[:, None],
+            "curvatures": (curvatures - base_curvatures) * self._is_used[:, None],
+        }
+        blocks |= {x: differences.mixing_matrix @ y.swapaxes(0, 1) for x, y in changes.items()}
+        return blocks | {"score_norm": compute_norms(blocks["scores"])}
+
+    def _remove_normals(self, changes: FloatArray) -> FloatArray:
+        """Return the changes with the least mixed norm that are the same within each member."""
+        owners, normals = self._owners, self._normals
+        products = np.vecdot(np.tensordot(self._metric, changes, 1)[owners], normals[:, None])
+        components = np.zeros((*self._is_used.shape, changes.shape[1]))
+        components[~self._is_used] = self._inverse_products @ products
+        shortest: FloatArray = changes - components.mT @ self._ridges
+        return shortest
 
 
 def _complete_ridges(axes: FloatArray, embedding: FloatArray) -> FloatArray:
