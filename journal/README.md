@@ -26,6 +26,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [underfunded-fits](underfunded-fits.md) | When a fit stops early, one-sided intervals, and the range that `plan` forecasts |
 | [joint-hessian-release](joint-hessian-release.md) | One query for a whole Hessian gained no accuracy, so tiles stay separate |
 | [nonlinear-charts](nonlinear-charts.md) | Charts on synthetic reference trips replaced a transform for each formula. Terms with two inner parameters converge; a negative power of a distance lost |
+| [weak-nonlinear-terms](weak-nonlinear-terms.md) | That power needed reference trips with tails, short axes and a finer search, not correlated columns. A term too weak to chart keeps one shape |
 | [undetermined-nests](undetermined-nests.md) | An undetermined nest parameter gets its range, and the other intervals allow for it. London's nest at epsilon 1.5 still rarely converges |
 | [analysis-estimands](analysis-estimands.md) | Each table has one cap, chosen before its last query, and its intervals cover the winsorized values |
 | [calibration-nearest-model](calibration-nearest-model.md) | A damped Newton step returns the nearest model and its gap, in place of proving that a target is reachable |

@@ -33,6 +33,7 @@ class NonlinearCase:
     term: str
     bike_term: str = "0"
     units: Units = Units()
+    distance_stddev: float = 0.6
 
     @property
     def utilities(self):
@@ -61,6 +62,8 @@ class NonlinearCase:
     def generate_diaries(self, resident_count, diary_length, seed):
         generator, size = np.random.default_rng([seed, 1]), resident_count * diary_length
         distances = generator.lognormal(1.2, 0.6, size).clip(0.3, 25)
+        if self.distance_stddev != 0.6:
+            distances = np.exp(1.2) * (distances / np.exp(1.2)) ** (self.distance_stddev / 0.6)
         columns = {
             "distance": distances,
             "income": self.units.income * generator.lognormal(0, 0.5, resident_count),

@@ -20,3 +20,11 @@ def assert_no_wrong_parameter(result, expected, max_z_score=3):
     assert np.isfinite(result.standard_errors).any(), result.estimate.warnings
     z_scores = compute_z_scores(result, expected)
     assert (z_scores < max_z_score).all(), (z_scores, compute_intervals(result), expected)
+
+
+def assert_within_standard_errors(result, expected):
+    """A parameter without a standard error must have expected in its interval."""
+    (lower, upper), errors = compute_intervals(result), result.standard_errors
+    is_near = np.abs(result.parameters - expected) < 3 * errors
+    is_inside = (lower <= expected) & (expected <= upper)
+    assert np.where(np.isnan(errors), is_inside, is_near).all(), (lower, upper, expected)

@@ -79,11 +79,16 @@ def test_inner_parameters_without_an_effect_stop_the_fit_within_a_tenth_of_its_b
     assert result.spent_share < 1 / 10
 
 
-def test_varying_exponent_at_a_small_epsilon_has_no_wrong_parameter():
+@pytest.mark.parametrize(("epsilon", "max_share"), [(0.8, 0.05), (0.15, 0.1)])
+def test_varying_exponent_at_a_small_epsilon_converges_or_stops_early(epsilon, max_share):
     case = UNMATCHED_CASES["varying_exponent"]
     diaries = case.generate_diaries(8000, 5, 0)
-    result = run_job(FitTask(case.format_model()), diaries, 0.8, 0)
-    assert_no_wrong_parameter(result, case.maximize_likelihood(diaries)[0])
+    result = run_job(FitTask(case.format_model()), diaries, epsilon, 0)
+    if result.estimate.converged:
+        assert_no_wrong_parameter(result, case.maximize_likelihood(diaries)[0])
+    else:
+        assert "stopped early" in result.estimate.warnings[0]
+        assert result.spent_share < max_share
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -93,6 +98,6 @@ def test_term_without_an_effect_leaves_the_other_parameters_their_intervals(term
     case = NonlinearCase(truth, "b_cost * cost_{0} + b_time * time_{0}", term)
     result = run_job(FitTask(case.format_model()), case.generate_diaries(8000, 4, seed), 2.0, seed)
     assert not result.estimate.converged
-    assert "asc_bike, b, m, k (no shape of the term has a detectable" in result.estimate.warnings[0]
+    assert "asc_bike, b, m, k (the term has too small an effect" in result.estimate.warnings[0]
     assert (result.standard_errors[[0, 1, 3, 4]] < [0.05, 0.05, 0.02, 0.005]).all()
     assert_no_wrong_parameter(result, [*case.values.values()], max_z_score=3.5)

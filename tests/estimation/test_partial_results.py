@@ -15,7 +15,11 @@ from benchmarks.cases.nonlinear_models import (
 from choiceledger.estimation.inference.convergence import check_convergence
 from choiceledger.model.defaults import MIN_NEST_PARAMETER
 from choiceledger.queries.records import ColumnRange
-from tests.estimation.nonlinear_fits import assert_no_wrong_parameter, run_fit_on_copies
+from tests.estimation.nonlinear_fits import (
+    assert_no_wrong_parameter,
+    assert_within_standard_errors,
+    run_fit_on_copies,
+)
 from tests.estimation.test_information import (
     LINEAR_TERMS,
     LINEAR_TRUTH,
@@ -32,12 +36,12 @@ WEAK_NEST_CASE = NonlinearCase(
 def test_curve_that_is_collinear_with_a_line_leaves_no_parameter_wrong(name):
     """Beyond an interval's end the ridge flattens further, so z-scores there are overstated."""
     z_scores = []
-    for seed in range(100, 106):
+    for seed in range(100, 108):
         result, expected = run_fit_on_repeated_trips(create_collinear_case(name), 1.0, seed)
-        if result.standard_errors[result.parameter_names.index("b_cost")] < 0.1:
-            assert_no_wrong_parameter(result, expected, max_z_score=5)
-            z_scores.append(compute_z_scores(result, expected))
-    assert len(z_scores) >= 5
+        assert result.standard_errors[result.parameter_names.index("b_cost")] < 0.1, seed
+        assert_within_standard_errors(result, expected)
+        assert_no_wrong_parameter(result, expected, max_z_score=5)
+        z_scores.append(compute_z_scores(result, expected))
     assert np.mean(np.less(z_scores, 1.96)) > 0.92
 
 
@@ -84,11 +88,11 @@ def test_given_start_keeps_an_exponent_whose_maximum_is_at_its_upper_bound():
 
 
 @pytest.mark.parametrize("ranges", [{"age": ColumnRange(18, 80)}, {}], ids=["range", "no_range"])
-def test_pole_just_beyond_the_diaries_converges_given_the_range_of_its_column(ranges):
+def test_pole_just_beyond_the_diaries_converges(ranges):
     term = "b_time * time_{0} + b * cost_{0} / (k - age)"
     case = NonlinearCase({"b_time": -0.08, "b": -8.0, "k": 84.0}, term)
     result, expected = run_fit_on_copies(case, 0, 5, 7, 2.0, ranges, k="{ start = 85 }")
-    assert result.estimate.converged or not ranges, result.estimate.warnings
+    assert result.estimate.converged, result.estimate.warnings
     assert_no_wrong_parameter(result, expected)
 
 

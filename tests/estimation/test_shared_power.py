@@ -41,7 +41,7 @@ def generate_diaries(seed):
 
 def test_power_shared_with_a_zero_coefficient_converges():
     diaries, index = generate_diaries(3), parse_model(MODEL).parameter_names.index("power")
-    for seed in range(4):
+    for seed in range(6):
         result = run_job(FitTask(MODEL), diaries, 1.0, seed)
         assert result.estimate.converged, result.estimate.warnings
         assert abs(result.parameters[index] - 1) < 4 * result.standard_errors[index]

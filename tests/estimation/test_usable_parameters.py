@@ -18,7 +18,7 @@ from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from tests.estimation.binary_logits import create_logit_text, generate_binary_diaries
-from tests.estimation.nonlinear_fits import assert_no_wrong_parameter
+from tests.estimation.nonlinear_fits import assert_no_wrong_parameter, assert_within_standard_errors
 
 COST_TERM = "b_cost * cost_{0} + "
 DIVISOR = NonlinearCase(
@@ -79,6 +79,7 @@ def test_coefficient_of_a_nearly_logarithmic_power_has_a_skewed_interval(seed):
     assert result.estimate.warnings[0].startswith(
         ("skewed interval: b (", "unbounded interval: b (")
     )
+    assert_within_standard_errors(result, [*case.values.values()])
     # b is proportional to 1 / p, so its z-score is overstated beyond the end of its interval.
     assert_no_wrong_parameter(result, [*case.values.values()], max_z_score=4)
     assert result.standard_errors[-1] < 0.1

@@ -74,7 +74,7 @@ def test_unidentified_model_is_refused_but_remains_readable(task, name):
     ],
 )
 def test_identified_model_is_accepted(task):
-    assert (task).resolve(DICTIONARY).model_text == task.model_text
+    assert replace(task.resolve(DICTIONARY), can_omit_trips=False, column_ranges={}) == task
 
 
 @pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)

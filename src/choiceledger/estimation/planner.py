@@ -24,7 +24,7 @@ from choiceledger.estimation.measurement.rounds import (
 )
 from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.nonlinear.driver import run_nonlinear_fit
-from choiceledger.estimation.nonlinear.global_search import search_rivals
+from choiceledger.estimation.nonlinear.global_search import search_surface
 from choiceledger.estimation.nonlinear.linear_search import (
     align_coordinates,
     search_linear_parameters,
@@ -73,13 +73,14 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     scales = yield from check_given_start(session, scales)
     scales, class_shares = yield from search_classes(session, task, scales)
     scales = yield from search_linear_parameters(session, scales)
-    if session.atlas and session.atlas.is_undetected.any():
-        # The driver runs the fit again, with the shapes of those terms held.
-        return stop_early(diagnostics.UNCONVERGED)
-    search = yield from search_optimum(session, scales)
     if session.atlas:
-        search = yield from search_rivals(session, session.atlas, scales, search)
+        search = yield from search_surface(session, session.atlas, scales)
+        if search is None:
+            # The driver runs the fit again, with the shapes of the weak terms held.
+            return stop_early(diagnostics.UNCONVERGED)
         scales, search = align_coordinates(session, session.atlas, scales, search)
+    else:
+        search = yield from search_optimum(session, scales)
     scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
     search = replace(search, point=point, basis=basis)
     estimation = yield from estimate_optimum(session, scales, search)

@@ -243,7 +243,8 @@ def _run_round(
 ) -> Procedure[Inference]:
     """Append one measurement. Spare iterations test further moves, and their scores join it."""
     if session.atlas:
-        point = session.atlas.project_centre(point, basis.axes @ basis.axes.T)
+        point, axes = session.atlas.project_centre(point, basis.axes)
+        basis = replace(basis, axes=axes)
     repeat_counts = schedule.divide_iterations(allocation)
     *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
     score = create_score_block(score.size, score.cost, scales.active_fraction)

@@ -11,6 +11,7 @@ from itertools import compress
 
 import numpy as np
 
+from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.nonlinear.charts import Chart, create_aligned_chart, move_chart
 from choiceledger.estimation.nonlinear.least_squares import LeastSquares
 from choiceledger.estimation.nonlinear.reference_trips import Mask, ReferenceTrips
@@ -41,7 +42,10 @@ _MIN_TURN = 0.2
 _MAX_TERM_DECREASE = 2.0
 
 # In radians, the most by which one move may turn the tangent plane.
-_MAX_TURN = 0.9
+_MAX_TURN = 0.5
+# Along a basis's axes. A resident's Hessian holds their score times the surface's curvature, and
+# clipping a larger part would bias the mean Hessian severalfold (journal/weak-nonlinear-terms.md).
+_MAX_AXIS_CURVATURE = 2.0
 
 
 @dataclass(frozen=True)
@@ -58,7 +62,7 @@ class Atlas:
     Attributes:
         indices: those of the members among the parameters.
         model: has the search coordinates as its parameters.
-        default_start, start: the points of shapes[0] with its linear members at 0, and of start.
+        refined_basis: that of the linear search, if that is precise and all terms are weak.
     """
 
     def __init__(
@@ -72,6 +76,8 @@ class Atlas:
         self.reported_model = model
         self.unbounded_position = np.zeros(0)
         self.is_undetected = np.zeros(shapes.shape[1], bool)
+        self.has_searched_shapes = False
+        self.refined_basis: WhiteningBasis | None = None
         self.near_rivals: list[FloatArray] = []
         self.unresolved_shapes: list[FloatArray] = []
         utilities, names = trips.utilities, model.parameter_names
@@ -94,6 +100,7 @@ class Atlas:
             Patch(chart, self._measure_terms(chart, chart.anchor, self._stddev_members))
         ]
         self.patch, self._solutions = self._patches[0], [shapes[0]]
+        self._covariance: FloatArray | None = None
         self.is_flat = not (chart.measure_normal_distances(shapes) > _MAX_REACHED_LOSS).any()
         self.model = self._create_search_model(model)
 
@@ -222,7 +229,7 @@ class Atlas:
 
     def project_point(self, point: FloatArray, covariance: FloatArray) -> tuple[FloatArray, Mask]:
         """Return the nearest point that values within the bounds have, and which bounds hold it."""
-        positions = point[None, self.indices]
+        positions, self._covariance = point[None, self.indices], covariance
         problems = self.chart.create_problems(positions, self.compute_root(covariance))
         [values], _ = problems.solve(self._find_starts(positions))
         values = self._choose_usable(self._list_retreats(problems, values), covariance)
@@ -230,12 +237,37 @@ class Atlas:
         is_held[self.indices] = (values == self.trips.utilities.bounds).any(axis=0)
         return self._move_members(point, values, covariance), is_held
 
-    def project_centre(self, point: FloatArray, covariance: FloatArray) -> FloatArray:
-        """Return the result of `project_point`, and carry the chart over to it."""
+    def project_centre(self, point: FloatArray, axes: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the results of `project_point` and `shorten_axes`, and move the chart there.
+
+        The covariance is that of the latest estimate, which axes whiten only in part.
+        """
+        covariance = axes @ axes.T if self._covariance is None else self._covariance
         point = self.project_point(point, covariance)[0]
         if self.chart.measure_turn(self._solutions[-1]) > _MIN_TURN:
             self.keep_patch(self.create_patch(self._solutions[-1], covariance))
-        return point
+        return point, self.shorten_axes(axes)[0]
+
+    def shorten_axes(self, axes: FloatArray) -> tuple[FloatArray, float]:
+        """Limit the surface's curvature along the direction in which each inner member is fastest.
+
+        Also return the largest of those curvatures along the given axes.
+        """
+        chart, axes, max_curvature = self.chart, axes.copy(), 0.0
+        jacobian = chart.trips.differentiate_contrasts(chart.anchor)[1] @ chart.projector
+        norms = np.linalg.norm(jacobian, axis=1, keepdims=True).clip(1 / MAX_MAGNITUDE)
+        for gradient in np.linalg.pinv(jacobian / norms).T[~self.trips.utilities.is_outer]:
+            direction = gradient @ axes[self.indices]
+            direction /= max(np.linalg.norm(direction), 1 / MAX_MAGNITUDE)
+            position = chart.origin + _TURN_STEP * axes[self.indices] @ direction
+            problems = chart.create_problems(position[None], np.eye(len(position)), False)
+            [distance] = chart.measure_normal_distances(problems.solve(chart.anchor[None])[0])
+            curvature = 2 * math.sqrt(distance) / _TURN_STEP**2
+            if curvature > _MAX_AXIS_CURVATURE:
+                factor = math.sqrt(_MAX_AXIS_CURVATURE / curvature)
+                axes -= (1 - factor) * np.outer(axes @ direction, direction)
+            max_curvature = max(max_curvature, curvature)
+        return axes, max_curvature
 
     def move_point(
         self, point: FloatArray, position: FloatArray, covariance: FloatArray

@@ -211,13 +211,18 @@ def _calibrate_weights(frame: FloatArray, is_used: Mask, target: FloatArray) -> 
     factors = np.minimum(_MAX_CURVATURE_RATIO * np.median(np.diag(target)) / np.diag(target), 1)
     target = target * np.sqrt(np.outer(factors, factors))
     scale = np.trace(target) / len(target)
+    # Clipping limits a resident's share of the Hessian, and this does the same for a row.
+    leverages = np.vecdot(rows.T, rows.T @ np.linalg.pinv(target, _JITTER, hermitian=True))
+    bases = 1 / np.maximum(leverages / np.median(leverages[is_used]).clip(_JITTER), 1)
+    weights = weights * bases
     for _ in range(_CALIBRATION_STEP_COUNT):
         solved = np.linalg.pinv(rows * weights @ rows.T, _JITTER, hermitian=True) @ rows
         ratios = (np.sum(target / scale @ solved * solved, axis=0) + _JITTER) / (
             np.sum(rows * solved, axis=0) + _JITTER
         )
         weights = weights * np.sqrt(ratios.clip(_JITTER))
-        weights = is_used * weights.clip(*np.multiply(_WEIGHT_RANGE, weights[is_used].mean()))
+        limits = np.outer(_WEIGHT_RANGE, bases * (weights / bases)[is_used].mean())
+        weights = is_used * weights.clip(*limits)
     result: FloatArray = scale * weights
     return result
 

@@ -13,12 +13,13 @@ import msgspec
 import numpy as np
 
 from choiceledger.estimation.inference.diagnostics import create_failed_estimate
-from choiceledger.estimation.measurement.statistics import FitStatistic, decode_statistic
+from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.nonlinear.reference_trips import (
     ColumnDistribution,
     ReferenceTrips,
     draw_reference_trips,
+    widen_columns,
 )
 from choiceledger.estimation.nonlinear.results import convert_estimate
 from choiceledger.estimation.nonlinear.shapes import draw_shapes
@@ -27,10 +28,8 @@ from choiceledger.estimation.nonlinear.typical_values import measure_columns, me
 from choiceledger.estimation.nonlinear.utilities import MemberUtilities, find_member_utilities
 from choiceledger.estimation.nonlinear.weak_terms import report_held_shapes
 from choiceledger.estimation.search.ladders import create_null_parameters
-from choiceledger.estimation.search.scaling import create_unusable_block
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.task import FitTask
-from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.expressions import Expression
 from choiceledger.queries.records import Estimate, QueryPlan
 
@@ -73,8 +72,13 @@ def run_nonlinear_fit(
     if names := (yield from find_ineffective_names(session, utilities, shapes[0])):
         return create_failed_estimate(model, _INEFFECTIVE.format(", ".join(names)))
     if not np.isfinite(trips.compute_contrasts(shapes[0])).any():
-        yield from session.run_query(FitStatistic((create_unusable_block(TUNING.scale_share),)))
+        if utilities.is_outer.all():
+            # No query has been made yet, and a linear fit needs no reference trips.
+            return (yield from run_fit(session, task))
         return create_failed_estimate(model, _UNDEFINED)
+    trips = _draw_usable_trips(
+        session, utilities, widen_columns(utilities, columns), zero_fractions
+    )
     atlas = Atlas(session.model, trips, shapes, session.context.resident_count)
     inner = session.create_inner(atlas.model, atlas.convert_to_search(session.incumbent), atlas)
     estimate = yield from session.run_converted(
@@ -85,8 +89,10 @@ def run_nonlinear_fit(
     )
     if not atlas.is_undetected.any():
         return convert_estimate(atlas, estimate, inner.incumbent, session.incumbent)
-    # The first stage has moved the other parameters, and left the inner members at shapes[0].
-    held_values = utilities.insert_values(session.incumbent, shapes[0])
+    held_values = session.incumbent
+    if not atlas.has_searched_shapes:
+        # The first stage has moved the other parameters, and left the inner members at shapes[0].
+        held_values = utilities.insert_values(held_values, shapes[0])
     is_held = atlas.is_undetected & ~utilities.is_outer
     is_free = ~np.isin(range(len(held_values)), np.array(atlas.indices)[is_held])
     values = dict(zip(model.parameter_names, held_values.tolist(), strict=True))
@@ -95,6 +101,7 @@ def run_nonlinear_fit(
         lambda x: replace(x, is_fixed=True, value=values[x.name]) if x.name in held_names else x
     )
     inner = session.create_inner(held_model, session.incumbent[is_free], None)
+    inner.is_resumed = True
     starts = dict(zip(held_model.parameter_names, inner.incumbent.tolist(), strict=True))
     task = msgspec.structs.replace(task, start_values=starts, start_covariance=b"")
     procedure = run_nonlinear_fit(run_fit, inner, task, columns)

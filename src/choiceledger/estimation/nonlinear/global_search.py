@@ -18,9 +18,12 @@ from choiceledger.estimation.nonlinear.comparisons import (
 from choiceledger.estimation.nonlinear.near_rivals import (
     CRITICAL_Z,
     MAX_NEAR_FRACTION,
+    MIN_DISTANCE,
     choose_branch,
 )
+from choiceledger.estimation.nonlinear.refinement import refine_shapes
 from choiceledger.estimation.nonlinear.scans import MAX_TERM_COUNT, scan_shapes
+from choiceledger.estimation.nonlinear.weak_terms import flag_undetermined_shapes
 from choiceledger.estimation.search.optimizer import (
     SearchResult,
     has_spare_iterations,
@@ -32,19 +35,32 @@ from choiceledger.queries.radial_code import FloatArray
 
 # A rival's slope is at least this fraction of that of the search's own shape.
 _MIN_SLOPE_RATIO = 0.65
-# A squared whitened distance. The search's own error would decide between nearer shapes.
-_MIN_DISTANCE = 0.01
 # A rival's search starts before the fit has spent the first share, and costs about the second.
-_MAX_SPENT_SHARE, _RIVAL_SHARE = 0.4, 0.06
+_MAX_SPENT_SHARE, _RIVAL_SHARE = 0.5, 0.06
 
 
-def search_rivals(
-    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
-) -> Procedure[SearchResult]:
-    """Return the best search, and leave its chart as the only one of atlas."""
+def search_surface(
+    session: FitSession, atlas: Atlas, scales: Scales
+) -> Procedure[SearchResult | None]:
+    """Return the best search, and leave its chart as the only one of atlas.
+
+    Return None if a term is too weak for that.
+    """
+    if atlas.is_undetected.any():
+        return None
+    if atlas.refined_basis:
+        # Only weak shapes are left to find. The ordinary search's long axes would hide them.
+        search = SearchResult(scales.start, atlas.refined_basis)
+    else:
+        search = yield from search_optimum(session, scales)
+    if not atlas.is_flat:
+        search = yield from refine_shapes(session, atlas, scales, search)
     atlas.freeze_chart(search.point)
     if atlas.is_flat:
         return search
+    flag_undetermined_shapes(session, atlas, scales, search)
+    if atlas.is_undetected.any():
+        return None
     for find_rival in (_find_distant_shape, _reverse_terms):
         if has_spare_iterations(session) and session.spent_share < _MAX_SPENT_SHARE:
             start = yield from find_rival(session, atlas, scales, search)
@@ -87,7 +103,7 @@ def _reverse_terms(
         problems.bounds[:, side, member] = np.clip(0, *utilities.bounds[:, member])
         shapes = np.where(utilities.conflicts[member], atlas.shapes, chart.anchor)
         values, losses = problems.solve(shapes, 2)
-        is_rival = (losses > _MIN_DISTANCE) & (losses < chart.measure_nonlinear_variation() / 2)
+        is_rival = (losses > MIN_DISTANCE) & (losses < chart.measure_nonlinear_variation() / 2)
         order = [x for x in np.argsort(losses) if is_rival[x] and values[x, member]]
         interior = (x for x in values[order[:MAX_TERM_COUNT]] if atlas.is_interior(x, covariance))
         rivals += islice(interior, 1)
@@ -117,7 +133,7 @@ def _search_rival(
     atlas.freeze_chart(rival.point)
     second, parameters = atlas.patch, atlas.convert_to_reported(convert(rival.point[None]))[0]
     distance = first.chart.measure_distance(second.chart.anchor, first.chart.anchor)
-    norm = math.sqrt(max(distance, _MIN_DISTANCE))
+    norm = math.sqrt(max(distance, MIN_DISTANCE))
     pairs = np.array([reference, parameters])
     [gain], noise = yield from measure_pairs(session, pairs, norm, norm**2 / 16)
     if gain < 0:

@@ -12,6 +12,7 @@ import numpy as np
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.nonlinear.reference_trips import Mask
+from choiceledger.estimation.nonlinear.refinement import refine_linear_search
 from choiceledger.estimation.nonlinear.weak_terms import MAX_WEAK_SIZE, strengthen_weak_terms
 from choiceledger.estimation.search.coordinates import Coordinates
 from choiceledger.estimation.search.optimizer import SearchResult, search_optimum
@@ -31,8 +32,8 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     if not atlas or not _needs_outer_members(atlas):
         if is_free.all() or not is_free.any():
             return scales
-        point, axes, _ = yield from _search_subspace(session, scales, is_free)
-        return replace(scales, start=point, basis=axes)
+        point, basis = yield from _search_subspace(session, scales, is_free)
+        return replace(scales, start=point, basis=basis.axes)
     chart, utilities = atlas.chart, atlas.trips.utilities
     indices, shaped = np.array(atlas.indices), utilities.list_shaped_members()
     is_free[indices[~utilities.is_outer]] = False
@@ -48,12 +49,14 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
         upper=limits[1],
         start=np.clip(scales.start, *limits),
     )
-    point, axes, score_scale = yield from _search_subspace(session, bounded, is_free)
+    point, basis = yield from _search_subspace(session, bounded, is_free)
+    axes = basis.axes
     sizes = np.abs(point) * np.linalg.norm(np.linalg.inv(axes), axis=0)
-    if (sizes[indices[shaped]] < MAX_WEAK_SIZE).any():
+    if (is_weak := sizes[indices[shaped]] < 2 * MAX_WEAK_SIZE).any():
         # The gradient that a rough search leaves would pass for the effect of a weak term.
         bounded = replace(bounded, start=point, basis=axes)
-        point, axes, score_scale = yield from _search_subspace(session, bounded, is_free)
+        point, basis = yield from _search_subspace(session, bounded, is_free, True)
+        axes = basis.axes
     # An inner member's axis has the unit, and about the information, of its terms' outer members.
     units, stddevs = scales.units.copy(), 1 / np.linalg.norm(np.linalg.inv(axes), axis=0)
     positions, floors = point[indices[shaped]], _MIN_TERM_SIZE * stddevs[indices[shaped]]
@@ -67,7 +70,13 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     problem = chart.create_problems(point[None, indices], atlas.compute_root(covariance))
     atlas.keep_patch(atlas.create_patch(problem.solve_outer(chart.anchor[None])[0][0], covariance))
     point[indices] = atlas.chart.origin
-    basis = WhiteningBasis(axes, np.full(len(point), score_scale), len(point))
+    basis = replace(basis, axes=axes)
+    if (
+        is_weak.all()
+        and not atlas.is_flat
+        and "nest" not in {x.kind for x in session.model.parameters}
+    ):
+        atlas.refined_basis = basis
     search = yield from strengthen_weak_terms(session, atlas, scales, SearchResult(point, basis))
     return replace(scales, start=search.point, basis=axes, units=units)
 
@@ -83,12 +92,12 @@ def _needs_outer_members(atlas: Atlas) -> bool:
 
 
 def _search_subspace(
-    session: FitSession, scales: Scales, is_free: Mask
-) -> Procedure[tuple[FloatArray, FloatArray, float]]:
+    session: FitSession, scales: Scales, is_free: Mask, is_refined: bool = False
+) -> Procedure[tuple[FloatArray, WhiteningBasis]]:
     """Search the parameters that is_free flags, with the others at their starts.
 
     Returns:
-        The point and the axes of all parameters, and the scores' standard deviation along those.
+        The point and a basis of all parameters.
     """
     names = {x for x, flag in zip(session.model.parameter_names, is_free, strict=True) if flag}
     model = session.model.replace_parameters(lambda x: replace(x, is_fixed=x.name not in names))
@@ -106,11 +115,17 @@ def _search_subspace(
     inner = session.create_inner(model, incumbent[is_free], None)
     inner_scales = replace(scales, coordinates=coordinates, atlas=None, **arrays)
 
-    procedure = search_optimum(inner, inner_scales, _MAX_SHARE, is_preliminary=True)
-    search = yield from session.run_subspace(procedure, inner, is_free, scales.start)
+    def run_search() -> Procedure[SearchResult]:
+        search = yield from search_optimum(inner, inner_scales, _MAX_SHARE, not is_refined)
+        if is_refined:
+            search = yield from refine_linear_search(inner, inner_scales, search)
+        return search
+
+    search = yield from session.run_subspace(run_search(), inner, is_free, scales.start)
     point, axes = scales.start.copy(), np.diag(np.linalg.norm(scales.basis, axis=1))
     point[is_free], axes[np.ix_(is_free, is_free)] = search.point, search.basis.axes
-    return point, axes, float(search.basis.score_scales.mean())
+    score_scales = np.full(len(point), search.basis.score_scales.mean())
+    return point, replace(search.basis, axes=axes, score_scales=score_scales)
 
 
 def align_coordinates(
@@ -128,6 +143,10 @@ def align_coordinates(
     curvatures = basis.compute_diagonal(np.eye(len(axes)))[indices]
     member_units = np.sqrt(scales.trip_count / 4 / curvatures)
     ladder_units = np.maximum(member_units, units[indices] * np.abs(np.diag(transform)))
+    # Like a logarithm, such a coordinate changes the Hessian even if the others cancel its effect.
+    is_logarithmic = scales.is_logarithmic.copy()
+    is_logarithmic[indices] |= ~utilities.is_outer & (radii < member_units)
     member_units = np.where(utilities.is_outer, ladder_units, np.minimum(member_units, radii))
     units[indices[utilities.linear_count :]] = member_units[utilities.linear_count :]
-    return replace(scales, units=units), replace(search, point=points[0], basis=basis)
+    scales = replace(scales, units=units, is_logarithmic=is_logarithmic)
+    return scales, replace(search, point=points[0], basis=basis)

@@ -19,6 +19,8 @@ from choiceledger.queries.radial_code import FloatArray
 
 # A near rival leaves at most this fraction of the nonlinear terms' variation unexplained.
 MAX_NEAR_FRACTION = 0.05
+# A squared whitened distance. The search's own error would decide between nearer shapes.
+MIN_DISTANCE = 0.01
 # In standard deviations of a gain.
 CRITICAL_Z = 2.0
 _MAX_BRANCH_COUNT = 3
@@ -37,7 +39,8 @@ def choose_branch(atlas: Atlas, search: SearchResult) -> SearchResult:
     values, losses = problems.solve(atlas.shapes, 40)
     # A chain that is still descending has found no other basin.
     is_branch = problems.solve(values, 5)[1] > 0.995 * losses
-    is_branch &= losses < MAX_NEAR_FRACTION * chart.measure_nonlinear_variation()
+    variation = chart.measure_nonlinear_variation()
+    is_branch &= losses < max(MAX_NEAR_FRACTION * variation, min(MIN_DISTANCE, variation / 2))
     levels = np.log(np.maximum(losses, _EQUIVALENT_DISTANCE)).round(1)
     branches: dict[float, FloatArray] = {}
     for index in np.lexsort(

@@ -23,6 +23,7 @@ _MAX_DISTANCE = 500.0
 _TOLERANCE = 0.02
 
 
+@np.errstate(all="ignore")
 def compute_profile_intervals(
     problem: LeastSquares,
     values: FloatArray,
@@ -73,6 +74,10 @@ def compute_profile_intervals(
     is_open |= (accepted[1] < INTERVAL_Z / 2) & (accepted[0] < limits) & ~is_cut
     is_open |= np.abs(solutions).max(axis=1) > MAX_MAGNITUDE / 1e6
     ends = np.where(is_open, signs * np.inf, values[members] + distances * units).reshape(2, size)
+    # A term's member that was still moving along an open side's ridge has no limit there either.
+    is_moving = ((solutions[is_open] - values)[:, None] / (ends - values) > 1 / 2).any(axis=0)
+    is_moving[:, : problem.trips.utilities.linear_count] = False
+    ends = np.where(is_moving, [[-np.inf], [np.inf]], ends)
     # Beyond a pole, such as that of b in b * x ** p at p = 0, the accepted values resume.
     margins = _TOLERANCE * 10 * np.abs(ends - values)
     is_beyond = [solutions.min(0) < ends[0] - margins[0], solutions.max(0) > ends[1] + margins[1]]

@@ -6,7 +6,7 @@ A logit's information is a weighted sum of the outer products of such contrasts'
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import reduce
 from itertools import combinations, pairwise
 
@@ -19,6 +19,7 @@ from choiceledger.estimation.nonlinear.utilities import (
     MemberUtilities,
     evaluate_expression,
     is_zero_test,
+    iterate_argument_inputs,
     iterate_inputs,
     iterate_singular_sums,
 )
@@ -44,6 +45,8 @@ _MAX_VALUE = 1e60
 _SPREAD = 0.75
 # Reference values span these quantiles, so that they seldom exceed the diaries' own range.
 _QUANTILES = 0.02, 0.98
+# Those quantiles of twice the spread are about the extremes of some ten thousand trips.
+_WIDENING = 2.0
 # A range whose ends are within this ratio, or of so few integers, is filled evenly.
 _NARROW_RATIO, _MAX_CODE_RANGE = 4.0, 10
 
@@ -92,6 +95,21 @@ def describe_column(limits: ColumnRange) -> ColumnDistribution:
         return ColumnDistribution(limits, extent / 6, 2.0)
     # Two standard deviations span hours of walking and incomes in small currency units.
     return ColumnDistribution(limits, 20.0, 5.0)
+
+
+def widen_columns(
+    utilities: MemberUtilities, columns: Mapping[str, ColumnDistribution]
+) -> dict[str, ColumnDistribution]:
+    """Spread out the columns that share a function or a divisor with a member.
+
+    A shape such as a negative power is determined by their tails. A chart's weights can ignore rows
+    that no diary resembles, but cannot supply missing ones.
+    """
+    inputs = {item for term in utilities.terms for item in iterate_argument_inputs(term)}
+    return {
+        name: replace(item, spread=_WIDENING * item.spread) if Column(name) in inputs else item
+        for name, item in columns.items()
+    }
 
 
 class ReferenceTrips:

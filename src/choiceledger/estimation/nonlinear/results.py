@@ -69,9 +69,18 @@ def convert_estimate(
     errors = np.where(atlas.is_converted, delta_errors, np.array(estimate.standard_errors, float))
     intervals = parameters + np.outer([-INTERVAL_Z, INTERVAL_Z], np.nan_to_num(errors, nan=np.inf))
     if has_position:
-        intervals[:, indices], is_accepted = _profile_members(
+        limits, position, is_accepted = _profile_members(
             atlas, search_covariance, parameters[indices], errors[indices]
         )
+        # The others would follow the members from the estimate to the best point of the surface.
+        shift = (atlas.move_point(point, position, search_covariance) - point) * ~atlas.is_converted
+        shift = np.nan_to_num(shift)
+        covariance += np.outer(shift, shift)
+        errors = np.hypot(errors, shift)
+        intervals = parameters + np.outer(
+            [-INTERVAL_Z, INTERVAL_Z], np.nan_to_num(errors, nan=np.inf)
+        )
+        intervals[:, indices] = limits
         if not is_accepted:
             names = compress(
                 model.parameter_names, [x.kind == "position" for x in atlas.model.parameters]
@@ -109,21 +118,25 @@ def convert_estimate(
 
 def _profile_members(
     atlas: Atlas, covariance: FloatArray, parameters: FloatArray, errors: FloatArray
-) -> tuple[FloatArray, bool]:
-    """Return the members' intervals in reported units, and whether the test accepts parameters."""
+) -> tuple[FloatArray, FloatArray, bool]:
+    """Return the members' intervals, their best position, and whether the test accepts parameters.
+
+    The intervals are in reported units.
+    """
     utilities = atlas.trips.utilities
     values, is_logarithm = utilities.convert_to_values(parameters), utilities.exponential_signs != 0
     errors = errors * np.where(is_logarithm, np.abs(values), 1)
     position, root = atlas.unbounded_position, atlas.compute_root(covariance)
     if np.isclose(values, utilities.bounds, 1e-6, 0).any():
         if _has_rival_at_bound(atlas, values, position, root):
-            return np.outer([-np.inf, np.inf], np.ones(len(values))), False
+            return np.outer([-np.inf, np.inf], np.ones(len(values))), position, False
         # As for a linear coefficient, the interval is centred on the bound that holds the estimate.
         position = atlas.chart.compute_positions(values)
     problem = atlas.chart.create_problems(position[None], root)
     starts = np.array([values, *atlas.unresolved_shapes])
     minima, losses = problem.select_problems(np.zeros(len(starts), int)).solve(starts)
     own_loss = np.sum(((atlas.chart.compute_positions(values) - position) @ root) ** 2)
+    best = atlas.chart.compute_positions(minima[0])
     # The estimate itself stops short of an edge of the surface, where no step has a scale.
     minima[0] = values if own_loss - losses[0] < 1 else minima[0]
     # The scan of other shapes would have shown one with as much outside the plane as within it.
@@ -152,7 +165,7 @@ def _profile_members(
         > MAX_MAGNITUDE / 2
     )
     converted = np.where(is_open, np.copysign(np.inf, converted), converted)
-    return np.sort(converted, axis=0), bool(own_loss - losses[0] < _MAX_EDGE_DISTANCE**2)
+    return np.sort(converted, axis=0), best, bool(own_loss - losses[0] < _MAX_EDGE_DISTANCE**2)
 
 
 def _has_rival_at_bound(

@@ -18,6 +18,8 @@ from choiceledger.queries.radial_code import FloatArray
 
 # A scan that is divided among more terms has too few shapes for each.
 MAX_TERM_COUNT = 6
+# The fraction of a slope's variance that the correlations on the reference trips do not explain.
+_OWN_VARIANCE = 0.02
 
 
 @dataclass(frozen=True)
@@ -68,4 +70,17 @@ def scan_shapes(
     gains, noise = yield from measure_pairs(session, pairs, norm, STEP_LENGTH * noise)
     # The second-order part of a step's gain is -STEP_LENGTH**2 / 2.
     slopes = gains / STEP_LENGTH + STEP_LENGTH / 2
+    changes = chart.trips.compute_contrasts(np.array([bases + steps, bases]))
+    terms = np.nan_to_num(np.subtract(*changes)) * np.sqrt(chart.weights)
+    slopes = _smooth_slopes(slopes, noise / STEP_LENGTH, terms @ terms.T)
     return Scan(bases, steps, owners.tolist(), slopes, noise / STEP_LENGTH)
+
+
+def _smooth_slopes(slopes: FloatArray, noise: float, correlations: FloatArray) -> FloatArray:
+    """Return the posterior means, if the true slopes are correlated as their terms are."""
+    variance = max(float(np.mean(slopes**2)), 2**2 * noise**2)
+    covariance = variance * (correlations + _OWN_VARIANCE * np.eye(len(slopes)))
+    means: FloatArray = covariance @ np.linalg.solve(
+        covariance + noise**2 * np.eye(len(slopes)), slopes
+    )
+    return means

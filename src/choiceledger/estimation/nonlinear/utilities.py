@@ -250,6 +250,21 @@ def iterate_singular_sums(expression: Expression) -> Iterator[list[Expression]]:
             yield from iterate_singular_sums(operand)
 
 
+def iterate_argument_inputs(expression: Expression) -> Iterator[Expression]:
+    """Yield the inputs within a divisor or a function that also has a member."""
+    match expression:
+        case Operation("add" | "multiply", operands):
+            for operand in operands:
+                yield from iterate_argument_inputs(operand)
+        case Operation("divide", (dividend, divisor)) if has_reference(divisor):
+            yield from iterate_argument_inputs(dividend)
+            yield from iterate_inputs(divisor)
+        case Operation("divide", (dividend, _)):
+            yield from iterate_argument_inputs(dividend)
+        case _ if has_reference(expression):
+            yield from iterate_inputs(expression)
+
+
 def _apply_operator(operator: str, *operands: Any) -> tuple[FloatArray, Callable[[], list[Any]]]:
     """Return the result, and a function that computes its derivative by each operand."""
     match operator, operands:

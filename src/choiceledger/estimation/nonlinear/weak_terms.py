@@ -5,12 +5,14 @@ of every other parameter. Either another shape has an effect, or the fit holds t
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import replace
 from itertools import compress
 
 import msgspec
 import numpy as np
 
+from choiceledger.estimation.measurement.basis import create_score_block
 from choiceledger.estimation.measurement.matrices import unpack_triangle
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.nonlinear.comparisons import (
@@ -23,17 +25,25 @@ from choiceledger.estimation.search.optimizer import SearchResult, has_spare_ite
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.queries.intervals import replace_intervals
+from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
 _UNDETECTED = (
-    "not identified by these data at this epsilon: {} (no shape of the term has a detectable "
-    "effect; the other intervals are for one fixed shape)"
+    "not identified by these data at this epsilon: {} (the term has too small an effect to show "
+    "its shape; the other intervals allow for any shape that the data hide)"
 )
 # A term of a smaller whitened size may have the wrong shape, or no effect at all.
 MAX_WEAK_SIZE = 0.25
+# The least size of a term over the estimate's expected error, with one inner member and with more.
+# Noise would turn a smaller term's tangent plane so far that the rounds could not be pooled.
+_MIN_SIZE_RATIOS = 6.0, 16.0
 # In whitened units, the noise that the scan and the test of its best shape aim for.
 _SCAN_NOISE, _TEST_NOISE = 0.03, 0.008
-_CRITICAL_Z = 3.0
+# The test looks up to that many times, so a single look needs more than 3 standard errors.
+_CRITICAL_Z, _MAX_TEST_COUNT = 3.5, 4
+# An undetected shape's size may be anywhere within that many errors of 0. If a parameter takes up
+# half of it, its bias has the variance _CRITICAL_Z**2 / 12 times the square of such an error.
+_HELD_ERROR_FACTOR = math.sqrt(1 + _CRITICAL_Z**2 / 12)
 
 
 def strengthen_weak_terms(
@@ -41,16 +51,8 @@ def strengthen_weak_terms(
 ) -> Procedure[SearchResult]:
     """Give each weak term its best shape. Record in atlas the members that have none."""
     utilities, axes = atlas.trips.utilities, search.basis.axes
-    is_random = np.isin(utilities.names, [x.name for x in session.model.random_coefficients])
-    is_tested = utilities.is_outer.copy()
-    for member in np.flatnonzero(~utilities.is_outer):
-        chart, is_term = atlas.chart, utilities.conflicts[member] & utilities.is_outer
-        if is_tested[member] or not is_term.any() or (is_random & is_term).any():
-            continue
-        # These inner members have an effect only through those terms.
-        is_inner = ~(utilities.conflicts @ (utilities.is_outer & ~is_term)) & ~utilities.is_outer
-        is_inner &= utilities.conflicts @ is_term
-        is_tested |= is_inner
+    for is_term, is_inner in _iterate_terms(atlas):
+        chart = atlas.chart
         size = chart.measure_nonlinear_variation(chart.anchor * ~is_term) ** 0.5
         if size > MAX_WEAK_SIZE or not has_spare_iterations(session):
             continue
@@ -64,15 +66,9 @@ def strengthen_weak_terms(
         parameters = scales.coordinates.convert_to_parameters(search.point)
         pairs = atlas.compose_parameters(parameters, values[:, None])
         stddev = math.sqrt(np.mean(search.basis.score_scales**2))
-        [gain], noise = yield from measure_pairs(
-            session, pairs, STEP_LENGTH * stddev, STEP_LENGTH * _TEST_NOISE
-        )
-        values = scan.bases[best] + gain / STEP_LENGTH * scan.steps[best]
-        threshold = _CRITICAL_Z * (noise / STEP_LENGTH + stddev / math.sqrt(session.cohort_size))
-        if (
-            abs(gain) < STEP_LENGTH * threshold
-            or (np.clip(values, *utilities.bounds) != values).any()
-        ):
+        slope = yield from _measure_significant_slope(session, pairs, stddev)
+        values = scan.bases[best] + slope * scan.steps[best]
+        if not slope or (np.clip(values, *utilities.bounds) != values).any():
             atlas.is_undetected |= is_inner | is_term
         elif np.isfinite(chart.compute_positions(values)).all():
             atlas.keep_patch(atlas.create_patch(values, axes @ axes.T))
@@ -80,6 +76,55 @@ def strengthen_weak_terms(
             point[atlas.indices] = atlas.chart.origin
             search = replace(search, point=point)
     return search
+
+
+def flag_undetermined_shapes(
+    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
+) -> None:
+    """Record in atlas the members of each term that is still too small to be charted."""
+    chart, basis = atlas.chart, search.basis
+    clip_norm = 2 * create_score_block(len(search.point), 1.0, scales.active_fraction).first_knot
+    noise = clip_norm * session.unit_noise / math.sqrt(session.remaining_share)
+    error = math.hypot(noise, session.cohort_size**-0.5) * math.sqrt(np.mean(basis.score_scales**2))
+    for is_term, is_inner in _iterate_terms(atlas):
+        size = chart.measure_nonlinear_variation(chart.anchor * ~is_term) ** 0.5
+        if size < _MIN_SIZE_RATIOS[int(is_inner.sum() > 1)] * error:
+            atlas.is_undetected |= is_inner | is_term
+    atlas.has_searched_shapes = True
+
+
+def _iterate_terms(atlas: Atlas) -> Iterator[tuple[Mask, Mask]]:
+    """Yield fixed outer members, and the inner ones that have an effect only through those."""
+    utilities, model = atlas.trips.utilities, atlas.reported_model
+    is_random = np.isin(utilities.names, [x.name for x in model.random_coefficients])
+    is_listed = utilities.is_outer.copy()
+    for member in np.flatnonzero(~utilities.is_outer):
+        is_term = utilities.conflicts[member] & utilities.is_outer
+        if is_listed[member] or not is_term.any() or (is_random & is_term).any():
+            continue
+        is_inner = ~(utilities.conflicts @ (utilities.is_outer & ~is_term)) & ~utilities.is_outer
+        is_inner &= utilities.conflicts @ is_term
+        is_listed |= is_inner
+        yield is_term, is_inner
+
+
+def _measure_significant_slope(
+    session: FitSession, pairs: FloatArray, stddev: float
+) -> Procedure[float]:
+    """Return the slope along one pair, or 0 if it is still insignificant after a few queries."""
+    total = precision = 0.0
+    for _ in range(_MAX_TEST_COUNT):
+        [gain], noise = yield from measure_pairs(
+            session, pairs, STEP_LENGTH * stddev, STEP_LENGTH * _TEST_NOISE
+        )
+        weight = (STEP_LENGTH / noise) ** 2
+        total, precision = total + weight * gain / STEP_LENGTH, precision + weight
+        error = math.sqrt(1 / precision + stddev**2 / session.cohort_size)
+        if abs(total / precision) > _CRITICAL_Z * error:
+            return float(total / precision)
+        if precision > (2 * _TEST_NOISE) ** -2 or not has_spare_iterations(session):
+            break
+    return 0.0
 
 
 def report_held_shapes(atlas: Atlas, estimate: Estimate, is_free: Mask) -> Estimate:
@@ -103,6 +148,7 @@ def report_held_shapes(atlas: Atlas, estimate: Estimate, is_free: Mask) -> Estim
         covariance[np.ix_(is_free, is_free)] = unpack_triangle(
             np.frombuffer(estimate.covariance, "<f8")
         )
+    errors, covariance = _HELD_ERROR_FACTOR * errors, _HELD_ERROR_FACTOR**2 * covariance
     errors[~is_known] = covariance[~is_known] = covariance[:, ~is_known] = np.nan
     recorded = dict(zip(np.flatnonzero(is_free), estimate.intervals, strict=False))
     names = [*compress(model.parameter_names, ~is_known)]
