@@ -32,7 +32,7 @@ BATCH_RESEARCHER_COUNT, REVOKING_RESIDENT_COUNT = 16, 50
 class SharedCluster:
     def __init__(self, workspace, stack, resident_count, node_count, epsilon, links):
         population, directory = workspace.directory / "population", workspace.directory / "cluster"
-        sizes = "--residents", resident_count, "--node-count", node_count
+        sizes = "--preset", "town", "--residents", resident_count, "--node-count", node_count
         local_clusters.time_command(workspace, "synth", "--output", population, *sizes)
         residents = pd.read_csv(population / "residents.csv", dtype=str)
         residents.assign(epsilon_allowance=10_000).to_csv(population / "residents.csv", index=False)
