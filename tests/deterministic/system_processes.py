@@ -168,7 +168,7 @@ class NodeProcess(Process):
 
     def flush(self) -> None:
         while task := self.core.start_task():
-            delay_ms = self._system.draw_scoring_time_ms(self)
+            delay_ms = self._system.draw_scoring_time_ms(self) * (not task.is_repeat)
             self.schedule_timer(delay_ms, functools.partial(self._finish_task, task))
 
     def import_store(self, store: fixtures.Store) -> None:

@@ -217,6 +217,34 @@ def test_fault_of_every_operator_causes_no_handover(fault):
     assert system.wait_for_leader().replica.term == term
 
 
+@pytest.mark.parametrize("fault", ["frozen_relay", "frozen_leader"])
+def test_repeat_of_a_query_that_feeds_the_result_is_not_computed_again(fault):
+    """Every node has computed the query for 3 s, and the fault loses the sums."""
+    loaded = LoadedSystem()
+    system, loaded.default_ms = loaded.system, 3000
+    system.run_for(30_000)  # A new link has a longer timeout.
+    start_ms, job = loaded.now_ms, loaded.submit_job(1)
+    system.run_for(2990)
+    (system.nodes[0].relay if fault == "frozen_relay" else system.find_leader()).pause()
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job")
+    assert len(system.list_entries(entries.QueryAbandoned)) == 1
+    assert job.steps[0].node_count == 6 and loaded.now_ms < start_ms + 3000 + 3000
+
+
+def test_repeat_leaves_out_a_resident_who_has_revoked_meanwhile():
+    loaded = LoadedSystem()
+    system, loaded.default_ms = loaded.system, 3000
+    system.run_for(6000)  # Some consents expire by then.
+    job = loaded.submit_job(1)
+    for resident_id in fixtures.SIGNER_IDS[1:]:
+        system.commit_command(system.create_revocation(resident_id))
+    system.run_for(2990 + job.query.entry.time_ms - fixtures.START_TIME_MS - loaded.now_ms)
+    eligible_count = job.query.eligible_count
+    system.find_leader().pause()
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job")
+    assert job.steps[0].eligible_count == eligible_count - len(fixtures.SIGNER_IDS[1:])
+
+
 def test_frozen_relay_delays_loaded_jobs_by_two_seconds():
     loaded = LoadedSystem(keeps_jobs_running=True)
     loaded.run_with_few_steps(40_000)

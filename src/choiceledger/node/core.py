@@ -23,6 +23,7 @@ from choiceledger.ledger.faults import FaultKind, describe_fault
 from choiceledger.ledger.residents.history_copies import HistoryCopy
 from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.node.presence import PresenceHistory, PresenceRecord
+from choiceledger.node.repeats import RepeatCache, Selection
 from choiceledger.node.scoring.scorer import ScoringTask
 from choiceledger.node.store.diary_store import StoreSnapshot
 from choiceledger.node.sync import AcceptedIndices, LedgerSync, Readiness, Signer
@@ -109,6 +110,7 @@ class NodeCore:
         # By job identifier, then by log index. Each job here has at least one.
         self._queries: dict[str, dict[int, _Query]] = {}
         self._institutions: dict[str, str] = {}
+        self._repeats = RepeatCache()
         # The latest view, and whether the node was not yet ready for its presence tally.
         self._last_view: tuple[View, bool] | None = None
         self._heartbeat = NodeHeartbeat(b"", 0)
@@ -143,7 +145,7 @@ class NodeCore:
         self._send_heartbeat_if_changed()
 
     def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
-        self._queries, self.import_counter = {}, store.import_counter
+        self._queries, self._repeats, self.import_counter = {}, RepeatCache(), store.import_counter
         self.presence_history.set_residents(_list_resident_ids(store))
         self.sync.set_store(store, now_ms)
         self._send_heartbeat_if_changed()
@@ -200,6 +202,7 @@ class NodeCore:
         self._leaderless_tick_count += 1
         self.sync.tick(now_ms)
         self.histories.tick(now_ms)
+        self._repeats.tick(self.active_job_ids)
         self._heartbeat = self._create_heartbeat()
         self._send(self._heartbeat)
 
@@ -208,6 +211,11 @@ class NodeCore:
         query = next(filter(None, map(_find_next_query, self._queries.values())), None)
         if query is None:
             return None
+        selection = self._repeats.take_selection(query.message, query.readiness, query.entry)
+        query.task, query.included, query.represented_count = selection or self._select_rows(query)
+        return query.task
+
+    def _select_rows(self, query: _Query) -> Selection:
         readiness = query.readiness
         # A resident who was enrolled after the query opened may have no bit.
         bits = np.frombuffer(query.message.eligibility.ljust(len(readiness.rows), b"\0"), np.uint8)
@@ -217,12 +225,11 @@ class NodeCore:
         included &= (readiness.rows >= 0) & (version.rows >= 0)
         if included.any():
             included &= self._find_online_residents(readiness.store)[readiness.rows]
-        query.included = included
         job_payload, rows = query.message.query.job_payload, readiness.rows[included]
         signs = self._random_bytes(REPLICATE_COUNT)
         calibration = query.message.query.calibration
         weighting = self.presence_history.create_weighting(rows, eligible_count, calibration, signs)
-        query.represented_count = self.presence_history.count_represented(rows)
+        represented_count = self.presence_history.count_represented(rows)
         if version.store is not readiness.store:
             # The presence history is by row of the current store.
             weights = np.ones(len(version.store.residents))
@@ -231,8 +238,8 @@ class NodeCore:
                 version.rows[included],
                 Weighting(weights, weighting.replicate_factors),
             )
-        query.task = ScoringTask(query.entry, job_payload, version.store, rows, weighting)
-        return query.task
+        task = ScoringTask(query.entry, job_payload, version.store, rows, weighting)
+        return Selection(task, included, represented_count)
 
     def get_institution(self, job_id: str) -> str:
         return self._institutions.get(job_id, "")
@@ -250,6 +257,10 @@ class NodeCore:
         elif not _is_intact(query, answer := _create_answer(query, noised_sum)):
             self.fail_task(task, FaultKind.ANSWER)
             return
+        elif not task.is_repeat:
+            assert query.included is not None
+            selection = Selection(task, query.included, query.represented_count)
+            self._repeats.add_selection(query.message, query.readiness, selection)
         query.answer = answer
         self._send(answer)
 

@@ -22,6 +22,8 @@ _OMITTED_FACTOR = 1.5
 # A node that is sound but slower than that gets a whole deadline at this interval.
 _RETRY_INTERVAL_MS = 600_000
 _RECENT_QUERY_COUNT = 64
+# A check takes time for each recent query. It is for the oldest query that awaits the node.
+_CHECK_INTERVAL_MS = 200
 
 
 @dataclass(slots=True, eq=False)
@@ -53,6 +55,7 @@ class NodeTimes:
     charged_ms: float = 0.0
     is_overdue: bool = False
     retry_ms: float = 0.0
+    check_ms: float = 0.0
 
     def compute_credit_ms(self, now_ms: float) -> float:
         regained_ms = _CREDIT_PER_MS * (now_ms - self.charged_ms)
@@ -87,8 +90,9 @@ class Deadlines:
 
     def check_node(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> bool:
         """Return whether node, for which the query of peers waits, has just become overdue."""
-        if node.is_overdue:
+        if node.is_overdue or now_ms < node.check_ms:
             return False
+        node.check_ms = now_ms + _CHECK_INTERVAL_MS
         lateness_ms = self._measure_lateness(node, peers, now_ms)
         if lateness_ms > node.compute_credit_ms(now_ms):
             node.charge_lateness(lateness_ms, now_ms)
@@ -112,7 +116,8 @@ class Deadlines:
 
     def _measure_lateness(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> float:
         """A node that answers other queries makes progress, and any recent one may occupy it."""
-        if not peers.is_known or now_ms <= max(peers.sent_ms, node.answered_ms) + _BASE_MS:
+        earliest_ms = max(peers.sent_ms + peers.elapsed_ms, node.answered_ms) + _BASE_MS
+        if not peers.is_known or now_ms <= earliest_ms:
             return 0
         start_times_ms = {peers: peers.sent_ms} | self._find_start_times()
         own_start_ms = max(start_times_ms[peers], node.answered_ms)

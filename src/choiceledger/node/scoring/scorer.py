@@ -2,7 +2,7 @@
 
 import weakref
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 import numpy as np
@@ -28,13 +28,19 @@ _SliceGenerator = Generator[NDArray[np.int64], None, None]
 
 @dataclass(frozen=True, eq=False)
 class ScoringTask:
-    """rows are the store rows of the residents to include. weighting covers the whole store."""
+    """rows are the store rows of the residents to include. weighting covers the whole store.
+
+    clipped_sums receives the task's checked sum before its noise. With is_repeat, it
+    already holds that of an earlier query.
+    """
 
     entry: QueryOpened
     job_payload: bytes
     store: StoreSnapshot
     rows: NDArray[np.int64]
     weighting: Weighting | None = None
+    clipped_sums: list[NDArray[np.int64]] = field(default_factory=list, repr=False)
+    is_repeat: bool = False
 
 
 class SliceSource(Protocol):
@@ -163,10 +169,13 @@ class Scorer:
         scale = compute_node_noise_scale(
             plan.rho_units, entry.minimum_node_count, entry.collusion_bound
         )
-        total = np.zeros(plan.word_count + 1, np.int64)
-        for slice_sum in self._source.sum_slices(task):
-            total += slice_sum
-            yield None
+        if not task.is_repeat:
+            total = np.zeros(plan.word_count + 1, np.int64)
+            for slice_sum in self._source.sum_slices(task):
+                total += slice_sum
+                yield None
+            task.clipped_sums[:] = [total]
+        [total] = task.clipped_sums
         self._record_sum(task, total[:-1])
         yield total + self._sample_noise(scale, plan.word_count)
 

@@ -29,7 +29,7 @@ from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import SumCollection
 from choiceledger.operator.queries.unmasking import ShareCollection
 from choiceledger.protocol.messages import OperatorToRelay, PartialSum, QueryProgress
-from choiceledger.queries.node_weights import add_offline_imbalance
+from choiceledger.queries.node_weights import WeightCalibration, add_offline_imbalance
 from choiceledger.queries.records import NodeImbalance, QueryPlan
 
 logger = logging.getLogger(__name__)
@@ -45,6 +45,8 @@ _TARGET_LATENCY_TIMEOUT_FRACTION = 0.25
 _MAX_DEPTH_GROWTH_FACTOR = 4
 # A job is reported as paused once a query has waited for an overdue node for this long.
 _OVERDUE_REPORT_MS = 5000
+# A seal records the error that its weights leave, so older ones cost only a little width.
+_MAX_PRESENT_SHARE_CHANGE = 0.005
 
 
 @dataclass(frozen=True)
@@ -97,6 +99,7 @@ class QueryPipeline:
         self._outage = OutageGate(context.ledger, context.fleet, self.propose_entry)
         # Those of the last seal. A frozen node stays ready for seconds, which can be a whole fit.
         self._silent_indices = np.zeros(0, np.intp)
+        self._calibrations: dict[int, WeightCalibration] = {}  # By step.
         self._opened_ms = 0.0
         # When the next query may open, unless more nodes become ready before.
         self._resume_ms = 0.0
@@ -179,7 +182,7 @@ class QueryPipeline:
                 elif not run.is_sealing:
                     arguments = context.send_to_relay, job, query, predecessor_index
                     count = self._outage.count_spare_residents(job, query.eligible_count, time_ms)
-                    calibration = self._outage.compute_calibration(job, self._silent_indices)
+                    calibration = self._choose_calibration(job, query)
                     run.sums = SumCollection(
                         self._ledger,
                         self._fleet,
@@ -199,6 +202,18 @@ class QueryPipeline:
                 )
             if not query.seal:
                 predecessor_index = predecessor_index or query.index
+
+    def _choose_calibration(self, job: Job, query: Query) -> WeightCalibration:
+        """A repeated query keeps weights that are still about right, so nodes reuse their sums."""
+        self._calibrations = {k: v for k, v in self._calibrations.items() if k > len(job.steps)}
+        new = self._outage.compute_calibration(job, self._silent_indices)
+        old = self._calibrations.setdefault(query.entry.step, new)
+        if (
+            abs(new.present_share - old.present_share) > _MAX_PRESENT_SHARE_CHANGE
+            or new.min_replicate_count != old.min_replicate_count
+        ):
+            self._calibrations[query.entry.step] = new
+        return self._calibrations[query.entry.step]
 
     def _take_over_query(self, job: Job, query: Query, time_ms: int) -> _QueryRun | None:
         if query.seal:
