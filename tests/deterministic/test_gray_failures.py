@@ -108,6 +108,19 @@ def test_overdue_node_costs_ten_seconds_once(scoring_ms, keeps_jobs_running):
     assert {each.core.get_status().overdue_node_count for each in loaded.system.members} == {1}
 
 
+def test_node_that_is_alone_on_its_relay_gets_the_deadline_of_the_others():
+    loaded = LoadedSystem()
+    system, hung_node = loaded.system, loaded.system.nodes[4]
+    others = [each for each in system.nodes if each is not hung_node]
+    system.partition([hung_node.relay], others)
+    system.wait_until(lambda: all(x.relay not in (None, hung_node.relay) for x in others), "moves")
+    system.run_for(4000)
+    normal_ms, _ = loaded.time_job()
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = 1e9
+    assert loaded.time_job()[0] < normal_ms + 10_000
+    assert loaded.time_job()[0] < 1.5 * normal_ms
+
+
 def test_queries_in_flight_do_not_extend_a_deadline():
     loaded = LoadedSystem()
     loaded.default_ms = 250

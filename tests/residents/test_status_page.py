@@ -7,6 +7,7 @@ import sys
 import pytest
 from playwright.sync_api import expect
 
+from tests.cluster.harness import wait_until
 from tests.cluster.test_node_faults import replace_node
 from tests.residents.page_actions import (
     RECORD_TEXTS_SCRIPT,
@@ -101,9 +102,9 @@ def test_reason_of_a_paused_job_fits_a_phone_and_stays_selected(site, page):
     expect_health(page, "Healthy")
 
 
-def test_slow_node_and_the_job_that_it_stalls_are_named(site, page, tmp_path):
+def test_hung_node_and_the_job_that_it_holds_up_are_named(site, page, tmp_path):
     if page.context.browser.browser_type.name != "chromium":
-        pytest.skip("a stall takes 30 s, and no code on its path depends on the browser")
+        pytest.skip("a deadline takes 10 s, and no code on its path depends on the browser")
     cluster, flag_path = site.cluster, tmp_path / "is-slow"
     directory = cluster.layout.get_data_directory("node-2")
     command = [sys.executable, "-m", "tests.cluster.delayed_node", directory, flag_path]
@@ -112,13 +113,16 @@ def test_slow_node_and_the_job_that_it_stalls_are_named(site, page, tmp_path):
     flag_path.touch()
     job_id = cluster.submit_job()
     try:
-        expect_health(page, "Degraded", "waiting for 1 slow data node", "1 job stalled")
-        expect(get_row(page, "node-2")).to_contain_text("slow")
-        expect(page.locator("#jobs tr", has_text=job_id)).to_contain_text("stalled")
-        assert " slow: node-2 (last heard" in cluster.read_log(cluster.wait_for_leader())
-    finally:
-        cluster.run_json("job", "cancel", job_id)
+        expect_health(page, "Degraded", "although connected: 1 data node", "1 job paused")
+        expect(get_row(page, "node-2")).to_contain_text("overdue")
+        expect(page.locator("#jobs tr", has_text=job_id)).to_contain_text("outage")
+        wait_until(lambda: " overdue: node-2 (last" in cluster.read_log(cluster.wait_for_leader()))
         flag_path.unlink()
+        cluster.wait_for_result(job_id)
+        expect_health(page, "Healthy")
+    finally:
+        cluster.run_command("job", "cancel", job_id)
+        flag_path.unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("fault", ["kill", "freeze"])

@@ -336,7 +336,9 @@ def _find_node_problems(observation: Observation) -> Iterator[Problem]:
             "addresses`, and renew the operators' credentials.",
         )
     job_counts = observation.job_counts
-    if count := observation.overdue_node_count:
+    # Only a query can show that an overdue node has recovered.
+    has_jobs = any(map(job_counts.get, ("running", "stalled", "paused")))
+    if has_jobs and (count := observation.overdue_node_count):
         yield Problem(
             "nodes_overdue",
             f"Hung or far too slow, although connected: {_format_count(count, 'data node')}. Jobs "

@@ -358,7 +358,8 @@ class QueryBatch(WireMessage, frozen=True):
 
     masked_word_count includes the check words. Without allows_late_nodes, the leader needs no
     QueryProgress until only silent nodes are awaited. omitted_nodes are the overdue ones that the
-    job can spare. A repeated batch may change them.
+    job can spare. A repeated batch may change them, and adds peer_times once most nodes have
+    answered at other relays: the milliseconds that those took, and their largest work_size.
     """
 
     query: CommittedQuery
@@ -369,6 +370,7 @@ class QueryBatch(WireMessage, frozen=True):
     eligibility: bytes
     allows_late_nodes: bool = True
     omitted_nodes: tuple[str, ...] = ()
+    peer_times: tuple[float, int] | None = None
 
 
 class NodeQuery(WireMessage, frozen=True):
@@ -436,7 +438,7 @@ class PartialSum(WireMessage, frozen=True):
 
     late_positions are those in the batch of the responsive nodes that a QueryCutoff left out.
     view_id and query_hash identify the batch: a query that is resumed has one batch per view.
-    represented_count is the total of the answers'.
+    represented_count is the total of the answers', and work_size the largest of their nodes'.
     """
 
     view_id: bytes
@@ -446,6 +448,7 @@ class PartialSum(WireMessage, frozen=True):
     masked_sum: bytes
     late_positions: tuple[int, ...] = ()
     represented_count: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 0.0
+    work_size: int = 0
 
 
 class FaultReport(WireMessage, frozen=True):

@@ -185,6 +185,7 @@ class Aggregation:
             pack_words(masked_sum, word_format),
             self._late_positions,
             math.fsum(answer.represented_count for _, answer in self._answers),
+            self.peer_times.max_work_size,
         )
 
     def _is_intact(self, part: _Part, answer: NodeAnswer) -> bool:

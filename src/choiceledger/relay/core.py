@@ -292,6 +292,8 @@ class RelayCore:
             self._aggregations[batch.query.hash] = aggregation
             self._deadlines.add_query(aggregation.peer_times)
         aggregation.batch = replace(aggregation.batch, omitted_nodes=batch.omitted_nodes)
+        if batch.peer_times:
+            aggregation.peer_times.adopt_times(*batch.peer_times)
         for name, part in aggregation.pending.items():
             if name in busy_names:
                 continue

@@ -44,6 +44,12 @@ class PeerTimes:
     def is_known(self) -> bool:
         return 2 * self.answer_count >= max(self.node_count, 1)
 
+    def adopt_times(self, elapsed_ms: float, work_size: int) -> None:
+        """Use those of other relays, if too few of this one's nodes have answered."""
+        if not self.is_known:
+            self.answer_count, self.elapsed_ms = max(self.node_count, 1), elapsed_ms
+            self.max_work_size = max(self.max_work_size, work_size)
+
 
 @dataclass(slots=True)
 class NodeTimes:

@@ -87,6 +87,7 @@ class SumCollection:
         self._assignments, self._faults = fleet.get_assignments(), faults
         self._repeated_names: set[str] = set()
         self._cohort_checksums: dict[str, tuple[bytes, int]] = {}
+        self._started_ms, self._max_work_size = ledger.now_ms, 0
         self._retry_ms = ledger.now_ms + _BATCH_RETRY_INTERVAL_MS
         self._deadline_ms = ledger.now_ms + job.submission.timeout_ms + SEAL_GRACE_MS / 2
         word_count = query.entry.plan.word_count + CHECK_WORD_COUNT
@@ -214,6 +215,7 @@ class SumCollection:
                 self._send(relay_name, self._unanswered[relay_name])
         elif isinstance(reply, PartialSum):
             self._add_partial_sum(relay_name, reply)
+            self._share_peer_times(reply.work_size)
             counts = AnswerCounts(sum(reply.has_answered), count_residents(reply.included), 0)
             self._quorum.record_counts(relay_name, counts, self._ledger.now_ms)
         else:
@@ -232,6 +234,17 @@ class SumCollection:
             if compute_cohort_checksum(indices) != checksum:
                 return relay_name
         return ""
+
+    def _share_peer_times(self, work_size: int) -> None:
+        """A relay with few nodes needs the others' times for its deadlines."""
+        self._max_work_size = max(self._max_work_size, work_size)
+        if self.node_count >= sum(len(each.nodes) for each in self._unanswered.values()):
+            times = self._ledger.now_ms - self._started_ms, self._max_work_size
+            for relay_name, batch in self._unanswered.items():
+                self._unanswered[relay_name] = replace(batch, peer_times=times)
+                # Any other relay can wait for the next retry.
+                if not batch.peer_times and len(batch.nodes) < 2 * len(batch.omitted_nodes):
+                    self._send(relay_name, self._unanswered[relay_name])
 
     def _drop_relay(self, relay_name: str) -> None:
         batch = self._unanswered.pop(relay_name)
