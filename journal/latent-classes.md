@@ -42,6 +42,10 @@ statistic. Both estimators now withhold those intervals at the 0.1% level. `pool
 On Swissmetro, `pooled` gives Biogeme's published log-likelihoods, -5214.049 and -5208.498, and every estimate to its printed digits.
 Biogeme's panel examples mix classes with normal coefficients, so a panel is checked only against the independent likelihood.
 
+Six synthetic models had 30 private fits each, on fresh seeds from 810,000, with 20,000 residents of 8 trips at epsilon 2. All 150 fits with classes converged, with
+the labels in order; their 47 coefficients covered 96.4%, the worst 27 of 30, and the largest error was 3.7 standard errors. The cross-nested logit converged in 29 of 30,
+and covered 94.0%, the worst 26 of 29. The other fit reported every parameter as unidentified.
+
 At epsilon 2 with 20,000 residents, four private fits of each hard case were compared with `pooled` on the same diaries:
 
 | Case | Converged | Largest difference, in private standard errors |
