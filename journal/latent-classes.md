@@ -37,6 +37,24 @@ had hidden the ridge. Wald's statistic for the difference of the two classes was
 or more for real pairs. So the usual test would have passed some. The likelihood follows the square of the difference, and testing that square quarters the
 statistic. Both estimators now withhold those intervals at the 0.1% level. `pooled` had given a class of 0.3% an interval on diaries without classes.
 
+## A second wrong answer: stops on the ridge
+
+With 2 trips a resident, 39 converged fits covered 89.7%, and one was 6.0 standard errors off. An independent test found one of 10.8 at epsilon 0.8.
+The search had ended about 100 log-likelihood units below the maximum, which is near by its own tolerance. The estimation then pooled those distant
+measurements as if the likelihood were quadratic, because it took the classes' coefficients for linear ones, whose changes other parameters cancel.
+
+| Change, on seeds from 820,000 | Converged | Coverage of the classes' parameters | Worst |
+|---|---|---|---|
+| None | 19 of 20 | 82% | 6.0 |
+| The information test includes them | No different | | 6.0 |
+| Their own change discounts a measurement, as for a lognormal's mu | 40 of 40 | 90% | 5.6 |
+| That, with a quarter of their units | 20 of 20 | 95% | 4.4 |
+| An eighth | 19 of 20, but 4 of 20 against 17 in a well-separated case | 95% | 4.4 |
+| **A third, and one more search with those units** | 39 of 40 | 95% | 3.1 |
+
+Partly converged fits had also kept an interval for one class's coefficient, up to 9.9 standard errors off, while a share was undetermined.
+Now one undetermined parameter of a class or a membership withholds them all.
+
 ## Checks
 
 On Swissmetro, `pooled` gives Biogeme's published log-likelihoods, -5214.049 and -5208.498, and every estimate to its printed digits.

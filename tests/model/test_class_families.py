@@ -10,13 +10,17 @@ from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.class_families import CLASS_FAMILIES
 from choiceledger.client.derived.ratios import RatioError, compute_ratio
 from choiceledger.dictionary.tasks import check_weight_level
+from choiceledger.estimation.measurement.matrices import pack_triangle
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.search.classes import ClassShares, report_classes
+from choiceledger.estimation.session import FitSession
 from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood import create_likelihood
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.families.latent_class import find_mixture
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import ModelError, parse_model
+from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.tasks.compare.family_nesting import find_family_restrictions
 
 each_family = pytest.mark.parametrize("family", CLASS_FAMILIES.values(), ids=CLASS_FAMILIES)
@@ -104,6 +108,17 @@ def test_class_that_the_diaries_lack_leaves_no_interval_for_a_share():
     result = fit_pooled(family.model, diaries.select_residents(np.arange(400)), thread_count=2)
     assert not result.converged
     assert np.isnan([error for _, error in result.class_shares.values()]).all()
+
+
+def test_undetermined_share_leaves_no_interval_for_a_coefficient_of_a_class():
+    family = CLASS_FAMILIES["two_classes"]
+    session = FitSession(family.model, JobContext(0, 10**9, 8000, 1.3), family.truth)
+    covariance = np.diag([1e-8] * 7 + [np.nan])
+    estimate = Estimate(1.0, False, (1e-4,) * 7 + (None,), pack_triangle(covariance))
+    shares = ClassShares(family.truth, np.full(2, 0.5), np.zeros((2, 8)), 0.0)
+    reported = report_classes(session, shares, estimate)
+    assert reported.standard_errors == (1e-4,) * 3 + (None,) * 5
+    assert "b_cost.b (they move with a class's parameter" in reported.warnings[0]
 
 
 def test_relabeled_classes_have_equal_likelihoods_and_one_order():

@@ -57,6 +57,16 @@ def test_forecast_surplus_and_elasticity_match_the_oracle(name):
     assert actual == pytest.approx(1e4 * (raised / before - 1), abs=0.002)
 
 
+def test_scenario_may_change_what_only_a_membership_reads():
+    family, diaries, result, fit = fit_family("classes_by_age")
+    rows = compute_rows(PredictionTask((fit,), {"age": "age + 20"}), diaries)
+    columns = diaries.columns | {"age": diaries.columns["age"] + 20}
+    before, after = (
+        compute_shares(family, result.estimates, x) for x in (diaries.columns, columns)
+    )
+    assert [rows[f"change.{x}"].value for x in MODES] == pytest.approx(after - before, abs=2e-5)
+
+
 @each_name
 def test_validation_and_calibration_match_the_oracle(name):
     family, diaries, result, fit = fit_family(name)

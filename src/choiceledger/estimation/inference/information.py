@@ -18,6 +18,7 @@ from choiceledger.estimation.measurement.measurements import count_iterations, m
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
+from choiceledger.model.families.latent_class import find_mixture
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
@@ -82,7 +83,10 @@ def _compute_noise(inference: Inference) -> float:
 
 
 def _find_curved_parameters(model: Model) -> Mask:
-    return np.array([item.kind in _CURVED_KINDS for item in model.parameters])
+    is_curved = np.array([item.kind in _CURVED_KINDS for item in model.parameters])
+    if mixture := find_mixture(model):
+        is_curved |= mixture.is_class_specific
+    return is_curved
 
 
 def _has_information_query(model: Model) -> bool:

@@ -1,7 +1,7 @@
 """Gives a private fit of a latent class model its units, and a start near the highest maximum.
 
 The ordinary search fits the model with equal classes, and then climbs from several random splits of
-that estimate. The rest of the fit treats the model like any other. See journal/model-families.md.
+that estimate. The rest of the fit treats the model like any other. See journal/latent-classes.md.
 """
 
 import math
@@ -35,13 +35,20 @@ from choiceledger.queries.results import ResultRow, ResultTable, withhold_undefi
 
 # Nearly every diary is impossible in a class with a coefficient of this size.
 _EXCLUDING_COEFFICIENT = 1e6
-# The fractions of the budget for the search with equal classes, and for all those from splits.
-_COMMON_FRACTION, _SPLIT_FRACTION = 0.03, 0.15
+# The fractions of the budget for the search with equal classes, all from splits, and the last.
+_COMMON_FRACTION, _SPLIT_FRACTION, _LAST_FRACTION = 0.03, 0.15, 0.06
+# Classes' coefficients and shares form a curved ridge. As for a lognormal coefficient, no other
+# parameter cancels the change of the Hessian along it, which takes about this fraction of a unit.
+_RIDGE_UNIT_FACTOR = 1 / 3
 # The noise that the comparison of two maxima aims for, in log-likelihood per resident.
 _GAIN_NOISE = 0.002
 # The classes' shares are differentiated over this many units of a membership's coefficient.
 _SHARE_STEP = 0.5
 _SHARE_BUDGET_LIMITS = 0.002, 0.04
+_DEPENDENT_WARNING = (
+    "not identified by these data at this epsilon: {} (they move with a class's parameter that is "
+    "undetermined; raise epsilon, or fit fewer classes)"
+)
 
 
 @dataclass(frozen=True)
@@ -128,6 +135,7 @@ def measure_model_scales(session: FitSession, task: FitTask) -> Procedure[Scales
         upper=model.upper_bounds,
         start=start,
         default_start=start,
+        is_logarithmic=mixture.is_class_specific,
         basis=scales.basis * np.sqrt(variance_factors),
         term_groups=group_terms(model, task.continuous_columns),
         active=scales.active._replace(ladder_indices=np.flatnonzero(~is_membership)),
@@ -160,19 +168,27 @@ def search_classes(
         pairs = np.array([np.tile(points[0], (len(points) - 1, 1)), points[1:]])
         gains[1:], _ = yield from measure_pairs(session, pairs, 1.0, _GAIN_NOISE)
     search = searches[gains.argmax()]
+    units = scales.units * np.where(mixture.is_class_specific, _RIDGE_UNIT_FACTOR, 1)
+    last = replace(scales, start=search.point, basis=search.basis.axes, units=units)
+    search = yield from search_optimum(session, last, session.spent_share + _LAST_FRACTION, True)
     point, jacobian = mixture.order_classes(search.point, given, scales.units)
     axes = jacobian @ search.basis.axes
     shares = yield from _measure_shares(session, mixture, scales, session.round_parameters(point))
-    return replace(scales, start=point, default_start=point, basis=axes), shares
+    return replace(scales, start=point, default_start=point, basis=axes, units=units), shares
 
 
 def report_classes(session: FitSession, shares: ClassShares | None, estimate: Estimate) -> Estimate:
-    """Add the classes' shares, or withhold the errors of classes that may be equal."""
+    """Add the classes' shares, or withhold the errors that an uncertain class affects."""
     mixture, values = find_mixture(session.model), session.incumbent
     if not (mixture and shares and estimate.covariance):
         return estimate
     covariance = unpack_triangle(np.frombuffer(estimate.covariance, "<f8"))
-    if (flags := mixture.find_indistinct_parameters(values, covariance)).any():
+    is_unknown = np.array([error is None for error in estimate.standard_errors])
+    flags, template = mixture.is_class_specific & ~is_unknown, _DEPENDENT_WARNING
+    if not (is_unknown & mixture.is_class_specific).any():
+        flags = mixture.find_indistinct_parameters(values, covariance)
+        template = INDISTINCT_WARNING
+    if flags.any():
         names = ", ".join(compress(session.model.parameter_names, flags))
         covariance[flags] = covariance[:, flags] = np.nan
         errors = (None if y else x for x, y in zip(estimate.standard_errors, flags, strict=True))
@@ -181,7 +197,7 @@ def report_classes(session: FitSession, shares: ClassShares | None, estimate: Es
             converged=False,
             standard_errors=tuple(errors),
             covariance=pack_triangle(covariance),
-            warnings=(*estimate.warnings, INDISTINCT_WARNING.format(names)),
+            warnings=(*estimate.warnings, template.format(names)),
         )
     if not estimate.converged:
         return estimate

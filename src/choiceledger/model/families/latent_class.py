@@ -147,6 +147,7 @@ class ClassMixture:
         class_model: one class, in which every discrete coefficient is free and unbounded.
         owners: for each parameter, its coefficient's index among the class model's parameters,
             or -1 if it belongs to a membership.
+        is_class_specific: flags the parameters of memberships, and those of one class alone.
         class_jacobians: shape (C, class parameter count, parameter count).
         membership_jacobians: shape (C, M, parameter count).
     """
@@ -172,6 +173,7 @@ class ClassMixture:
         self._table, self._split = table, len(free)
         self.class_jacobians, self.membership_jacobians = np.hsplit(table[..., :-1], [len(free)])
         self._is_discrete = np.ptp(table[:, : len(free)], axis=0).any(axis=1)
+        self.is_class_specific = self.class_jacobians.any(axis=1).sum(axis=0) <= 1
         is_owner = self.class_jacobians.any(axis=0)
         self.owners: NDArray[np.int64] = np.where(is_owner.any(axis=0), is_owner.argmax(axis=0), -1)
 

@@ -190,6 +190,7 @@ def validate_changed_columns(
     """Raise ModelError unless a scenario or an elasticity can change the named columns."""
     if len(names) > MAX_CHANGED_COLUMN_COUNT:
         raise ModelError(f"{len(names)} columns exceed the limit of {MAX_CHANGED_COLUMN_COUNT}")
+    other_expressions = (*other_expressions, *model.resident_expressions)
     leaves = [
         leaf
         for alternative in model.alternatives
