@@ -116,16 +116,20 @@ def test_interval_allows_for_a_group_of_outliers_that_no_single_layer_shows():
     assert sum("sensitive to a few" in " ".join(x.estimate.warnings) for x in results) >= 9
 
 
-def test_large_attribute_of_a_few_residents_leaves_the_other_parameters_precise():
-    """Noise hides the unit of an attribute that 130 residents have, so their scores are distant."""
+@pytest.mark.parametrize(("holder_count", "toll_unit"), [(130, 1), (170, 0.6), (170, 20)])
+def test_large_attribute_of_a_few_residents_leaves_the_other_parameters_precise(
+    holder_count, toll_unit
+):
+    """Noise hides the attribute from the first ladders, and its holders' scores are distant."""
     generator, columns = np.random.default_rng(0), generate_binary_diaries().columns
-    tolls = generator.uniform(2, 8, len(columns["cost"]))
-    diaries = replace_columns(toll=tolls * (np.arange(len(tolls)) < 130 * TRIP_COUNT))
+    tolls = toll_unit * generator.uniform(2, 8, len(columns["cost"]))
+    diaries = replace_columns(toll=tolls * (np.arange(len(tolls)) < holder_count * TRIP_COUNT))
     task = FitTask(create_logit_text("b_toll = {}", " + b_toll * toll"))
     results = [run_job(task, diaries, 1.5, seed) for seed in range(8)]
     errors = np.nan_to_num([result.standard_errors for result in results], nan=np.inf)
     assert (np.abs([result.parameters[3] for result in results]) < 3.5 * errors[:, 3]).all()
-    assert np.median(errors[:, 2]) < 4 * fit_pooled_logit(diaries).standard_errors[2]
+    assert np.isfinite(errors[:, :3]).all() and np.median(errors[:, 3]) < 0.2 / toll_unit
+    assert np.median(errors[:, 2]) < 2 * fit_pooled_logit(diaries).standard_errors[2]
 
 
 def test_detectable_difference_of_the_uncapped_estimate_is_reported(monkeypatch):

@@ -99,7 +99,7 @@ class ResidentStatistics:
         fitted = values.log_likelihoods + values.differences[:, self._probes.centre_index]
         return (fitted < UNDEFINED_LOG_LIKELIHOOD / 2).astype(np.float64) - 1 / 2
 
-    @property
+    @cached_property
     def unit_histograms(self) -> FloatArray:
         """Each ladder that affects the resident gets a unit mass.
 
@@ -118,6 +118,14 @@ class ResidentStatistics:
         bends = np.minimum(np.maximum.accumulate(bends, axis=2), limits)
         masses: FloatArray = np.diff(bends, prepend=0) / np.maximum(bends[..., -1:], _MIN_BEND)
         return masses
+
+    @property
+    def has_large_attribute(self) -> FloatArray:
+        masses = self.unit_histograms
+        shares = masses[..., : masses.shape[2] // 2].sum(axis=2).max(axis=1)
+        # An indicator has under a tenth of its bend there, and an attribute of 3 a quarter.
+        flags: FloatArray = np.clip(10 * shares - 1, 0, 1)
+        return flags - 1 / 2
 
     @property
     def gains(self) -> FloatArray:

@@ -48,6 +48,8 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     Blocks of distant candidates:
         unit_histograms: the candidates are ladders, each of which changes one parameter by growing
             lengths. For each ladder, the lengths at which the log-likelihood bends.
+        has_large_attribute: whether any ladder bends much earlier than for an indicator, minus a
+            half.
         gains: those of the first candidates after the incumbent.
         pair_gains: the others are two lists of equal length; the second's gains minus the first's.
         pair_products: each of those times the first, after division by pair_lengths.

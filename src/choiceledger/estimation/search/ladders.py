@@ -17,6 +17,12 @@ from choiceledger.queries.records import CANDIDATE_COUNT, QueryPlan
 
 # Both divide the 63 candidates after the incumbent. They reach attributes of 1e±3 and 1e±7.
 SHORT_LADDER_LENGTH, LONG_LADDER_LENGTH = 9, 21
+_LONG_LADDER_COUNT = (CANDIDATE_COUNT - 1) // LONG_LADDER_LENGTH
+# No budget is spent to find the unit of an indicator that a smaller share of the residents have.
+_MIN_NONZERO_FRACTION = 0.002
+# The cost of counting the holders of large hidden attributes, the count over its noise from which
+# their units are measured again, and the most for that (journal/bug-hidden-large-attribute.md).
+_LARGE_COUNT_SHARE, _LARGE_COUNT_Z, _MAX_LARGE_UNIT_SHARE = 0.02, 2.3, 0.2
 # A lognormal coefficient with this mu changes no utility.
 _NEGLIGIBLE_MU = -24.0
 # A trip bends a ladder where the standard deviation of its utilities reaches about this: 1.15
@@ -84,6 +90,43 @@ def measure_ladders(
     np.add.at(masses, slots, [item.layers.reshape(ladder_count, -1) for item in releases])
     noise = max(item.noise[0] for item in releases) / np.sqrt(counts)
     return *_locate_peaks(masses / counts[:, None], noise, lengths), outcomes[0][0]
+
+
+def measure_hidden_units(
+    session: FitSession, indices: Indices
+) -> Procedure[tuple[FloatArray, FloatArray]]:
+    """Climb long ladders. Return the first two results of `measure_ladders`.
+
+    An attribute that stays hidden is taken for an indicator. If it is much larger, its holders are
+    distant in every later release, and spoil the Hessian of all parameters. One scalar counts such
+    holders for a sixteenth of the cost of locating them, so only they cause that cost.
+    """
+
+    def compute_ladder_share(ladder_count: int, nonzero_fraction: float) -> float:
+        noise = nonzero_fraction / compute_peak_threshold(1.0)
+        return session.compute_share(math.sqrt(ladder_count), noise)
+
+    share = min(compute_ladder_share(len(indices), _MIN_NONZERO_FRACTION), TUNING.scale_share)
+    groups = np.array_split(indices, math.ceil(len(indices) / _LONG_LADDER_COUNT))
+    block = Block("has_large_attribute", 1, 1 / 2, _LARGE_COUNT_SHARE / len(groups))
+    spare_share, results = _MAX_LARGE_UNIT_SHARE, []
+    for group in groups:
+        stddevs, masses, releases = yield from measure_ladders(
+            session, group, LONG_LADDER_LENGTH, share / len(groups), [block]
+        )
+        [mean], noise = releases[block.name].sum_layers()
+        is_hidden, fraction = np.isnan(stddevs), float(mean) + 1 / 2
+        is_explained = (stddevs[~is_hidden] > BEND_UTILITY).any()
+        if is_hidden.any() and fraction > _LARGE_COUNT_Z * noise and not is_explained:
+            cost = min(2 * compute_ladder_share(is_hidden.sum(), fraction), spare_share)
+            if cost > share:
+                spare_share -= cost
+                stddevs[is_hidden], masses[is_hidden], _ = yield from measure_ladders(
+                    session, group[is_hidden], LONG_LADDER_LENGTH, cost
+                )
+        results.append((stddevs, masses))
+    stddevs, masses = np.hstack(results)
+    return stddevs, masses
 
 
 def _create_plan(

@@ -16,6 +16,8 @@ from choiceledger.queries.radial_code import FloatArray
 # In units of utility. Along a longer axis, the rounding of float32 attributes would pass for data.
 MAX_AXIS_LENGTH = 1e4
 _JITTER = 1e-14
+# The curvature of a typical trip along its attribute's parameter, per squared unit.
+_TRIP_CURVATURE = 0.6
 
 
 def solve_newton_step(
@@ -90,7 +92,8 @@ def compute_whitening_ridge(
     On a longer axis their few holders would move to layers that noise hides. The curvature would
     seem to have fallen, and every round would lengthen the axis again.
     """
-    floors = np.where(scales.is_rare, TUNING.min_holder_ratio * hessian.unit_noise, 0)
+    holder_curvature = max(_TRIP_CURVATURE * scales.trip_count / scales.active_fraction, 1)
+    floors = scales.is_rare * TUNING.min_holder_ratio * hessian.unit_noise * holder_curvature
     return compute_diagonal_ridge(scales, basis, hessian.floor_matrix(), floors)
 
 

@@ -15,10 +15,10 @@ from choiceledger.estimation.measurement.stencils import Indices
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.search.coordinates import Coordinates
 from choiceledger.estimation.search.ladders import (
-    LONG_LADDER_LENGTH,
     SHORT_LADDER_LENGTH,
     compute_peak_threshold,
     find_integrated_names,
+    measure_hidden_units,
     measure_ladders,
 )
 from choiceledger.estimation.search.reference_groups import TermGroups, group_terms
@@ -33,8 +33,6 @@ Mask = NDArray[np.bool]
 
 # Enough for a positive scalar whose size is known within a factor of 65,000.
 SCALAR_LAYER_COUNT = 16
-# No budget is spent to find the unit of an attribute that a smaller share of the residents have.
-_MIN_NONZERO_FRACTION = 0.002
 # An attribute that too few residents have is most often an indicator.
 _INDICATOR_STDDEV = 1 / 2
 # Outside this range of effects on a typical utility, the likelihood is flat in a lognormal's mu.
@@ -281,11 +279,7 @@ def _measure_attributes(
     medians = np.median(masses), np.median(masses[2 * masses >= masses.max()])
     fractions = np.minimum([masses / median for median in medians], 1)
     if (is_hidden := np.isnan(stddevs)).any():
-        noise = _MIN_NONZERO_FRACTION / compute_peak_threshold(1.0)
-        share = min(session.compute_share(math.sqrt(is_hidden.sum()), noise), TUNING.scale_share)
-        stddevs[is_hidden], masses, _ = yield from measure_ladders(
-            session, probed[is_hidden], LONG_LADDER_LENGTH, share
-        )
+        stddevs[is_hidden], masses = yield from measure_hidden_units(session, probed[is_hidden])
         # Three ladders share a resident's vector, so each has about half of a unit mass.
         fractions[:, is_hidden] = np.minimum(2 * masses, 1)
     is_rare = np.isnan(stddevs) | (fractions[0] * len(names) < 1)
