@@ -22,6 +22,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [restricted-models](restricted-models.md) | Smaller models are derived from one fit at no charge, and marked inaccurate if rejected at p below 0.001 |
 | [analysis-jobs](analysis-jobs.md) | One procedure for ratios of sums serves every table and forecast. Ranges from the dictionary took an extreme appraisal from no coverage to at least 90% |
 | [client-commands](client-commands.md) | One fit and BIC choose among eight specifications, so a study fits in rho 0.157 instead of 2.01 |
+| [late-changes](late-changes.md) | A reserve pays for new measurements when residents leave or diaries change near a fit's end |
 | [clipped-mean](clipped-mean.md) | One estimator of a clipped mean replaced the Kalman filter and five widening factors |
 | [underfunded-fits](underfunded-fits.md) | When a fit stops early, one-sided intervals, and the range that `plan` forecasts |
 | [joint-hessian-release](joint-hessian-release.md) | One query for a whole Hessian gained no accuracy, so tiles stay separate |
@@ -179,6 +180,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
 - [Noise let wrong fits pass the information test](bug-noise-passes-information-test.md)
 - [An outage was measured against all residents](bug-outage-of-concentrated-information.md)
+- [A large attribute of a few residents spoiled every parameter](bug-hidden-large-attribute.md)
 - [A fit kept a Hessian from before a departure](bug-outdated-hessian.md)
 - [`plan` overstated the steps of a large fit](bug-plan-overstates-steps.md)
 - [`pooled` took a dip for a bell curve](bug-pooled-bell-curve-local-maximum.md)

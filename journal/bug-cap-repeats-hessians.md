@@ -17,6 +17,6 @@ In three alternating runs, `city` then took 34.8, 33.0 and 48.8 s to fit, agains
 
 **What failed.** A limit of 4 for every model failed `test_fit_describes_the_diaries_after_a_late_import[3]`, with an error of 3.9 standard errors. A fifth of that test's diaries grow fivefold three steps
 before the end. The likely cause is that the allowance for an outdated Hessian assumes that curvature was lost, not gained, and that the repeated Hessians had hidden this. Small models keep the limit of 2, since a
-Hessian costs them one query. That does not remove the fault from fits that merge their rounds, so the README lists it. It needs a node that has lost its job's version of the diaries.
+Hessian costs them one query. That does not remove the fault from fits that merge their rounds, which [a later change](late-changes.md) did. Every model now has the limit of 4.
 
 **Test.** None yet: the number of steps of a 40-parameter fit is checked only by the benchmarks.

@@ -110,10 +110,8 @@ def test_interval_allows_for_a_group_of_outliers_that_no_single_layer_shows():
     diaries = create_outliers(110)
     results = [run_job(LOGIT_TASK, diaries, 1.0, seed) for seed in range(12)]
     errors = np.abs([item.parameters for item in results] - fit_pooled_logit(diaries).estimates)
-    z_scores = errors / [item.standard_errors for item in results]
-    # A parameter without a standard error has an unbounded interval, which covers.
-    assert np.isfinite(z_scores).mean() > 1 / 3 and np.mean(z_scores > INTERVAL_Z) < 0.1
-    assert sum("sensitive to a few" in " ".join(x.estimate.warnings) for x in results) >= 9
+    assert (errors < INTERVAL_Z * np.array([item.standard_errors for item in results])).all()
+    assert all(x.estimate.warnings[0].startswith("sensitive to a few extreme") for x in results)
 
 
 @pytest.mark.parametrize(("holder_count", "toll_unit"), [(130, 1), (170, 0.6), (170, 20)])

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from scipy.stats import norm
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.populations import CASES
@@ -44,8 +43,7 @@ def run_large_job(late_attribute_factor, seed, epsilon=2.0):
     assert np.abs((result.parameters - pooled.estimates) / result.standard_errors).max() < 2
     ratios = result.standard_errors / pooled.standard_errors * np.sqrt(COPY_COUNT)
     assert ratios.min() > 0.9 and ratios.max() < 1.4
-    errors = (result.parameters - pooled.estimates) / pooled.standard_errors * np.sqrt(COPY_COUNT)
-    return task, result, (errors, ratios)
+    return task, result, ratios
 
 
 def run_large_fit(late_attribute_factor, seed, epsilon=2.0):
@@ -71,14 +69,11 @@ def test_hessian_is_measured_again_if_late_nodes_inform_a_parameter(seed):
     assert not all(step.plan.is_search for step in steps if has_block(step, "hessian"))
 
 
-def test_reused_hessian_leaves_the_coverage_of_a_parameter_that_late_nodes_do_not_inform():
-    """The coverage is that if a new sample's error were added to each result's."""
-    coverages = []
-    for seed in range(3):
-        _, result, (errors, widths) = run_large_job(0.0, seed, epsilon=8.0)
-        assert all(step.plan.is_search for step in result.steps if has_block(step, "hessian"))
-        coverages.append(np.diff(norm.cdf([-1.96 * widths[0], 1.96 * widths[0]], errors[0])))
-    assert np.mean(coverages) > 0.93
+@pytest.mark.parametrize("seed", range(3))
+def test_reused_hessian_does_not_narrow_an_interval_that_late_nodes_do_not_inform(seed):
+    _, result, ratios = run_large_job(0.0, seed, epsilon=8.0)
+    assert all(step.plan.is_search for step in result.steps if has_block(step, "hessian"))
+    assert ratios[0] > 0.99
 
 
 def test_budget_is_left_unspent_once_the_noise_is_negligible():

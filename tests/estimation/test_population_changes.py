@@ -5,6 +5,7 @@ import functools
 import numpy as np
 import pytest
 
+from benchmarks.accuracy import late_changes
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.task import FitTask
@@ -139,12 +140,7 @@ def test_regional_coefficient_describes_those_who_remain(
     result = run_with_departure(FitTask(text), diaries, departed_count, remaining_step_count)
     remaining = create_diaries(departed_count, departed_count, district_count)
     assert result.steps[-1].eligible_count == remaining.resident_count
-    z_scores = compute_z_scores(result, text, remaining)
-    if (departed_count, remaining_step_count) == (2550, 4) and np.isnan(z_scores[2]):
-        # Only the last round's Hessian is of the 150 who remain, and its noise can hide them.
-        assert (z_scores[:2] < 1.96).all()
-    else:
-        assert result.estimate.converged and (z_scores < 1.96).all()
+    assert result.estimate.converged and (compute_z_scores(result, text, remaining) < 1.96).all()
 
 
 def test_screened_regional_term_describes_those_who_remain():
@@ -251,15 +247,12 @@ def test_mean_covers_a_region_that_is_far_from_all_other_residents():
     assert covers_all_residents(row, diaries.columns["time"].mean())
 
 
-@pytest.mark.parametrize(("remaining_step_count", "max_ratio"), [(2, 12), (4, 4)])
-def test_late_departure_is_followed_by_a_new_measurement(remaining_step_count, max_ratio):
-    """Without one, the standard errors grow about 20 and 8 times."""
-    task, diaries, ratios = FitTask(MODEL_TEXT), create_diaries(3000), []
-    for seed in range(3):
-        expected = run_job(task, DepartingNodes(task, diaries, 0, 0), 5.0, seed, offline_fraction=0)
-        nodes = DepartingNodes(task, diaries, 3000, len(expected.steps) - remaining_step_count)
-        result = run_job(task, nodes, 5.0, seed, offline_fraction=0)
-        assert result.estimate.converged
-        assert (compute_z_scores(result, MODEL_TEXT, create_diaries(3000, 3000)) < 3).all()
-        ratios.append((result.standard_errors / expected.standard_errors).max())
-    assert np.median(ratios) < max_ratio
+@pytest.mark.parametrize("remaining_step_count", [1, 2, 4])
+@pytest.mark.parametrize(
+    ("name", "max_ratio"), [("tenth", 3), ("half_of_district", 8), ("import", 4)]
+)
+def test_late_change_is_followed_by_a_new_measurement(name, max_ratio, remaining_step_count):
+    """Without one, the standard errors grow 20 to 400 times."""
+    outcomes = [late_changes.measure_fit(name, seed, remaining_step_count) for seed in range(3)]
+    converged, z_scores, width_ratios = np.transpose(outcomes)
+    assert converged.all() and z_scores.max() < 3 and np.median(width_ratios) < max_ratio

@@ -26,7 +26,7 @@ def test_replicates_widen_the_interval_when_unreliable_nodes_differ(task):
     """The widening follows the absent nodes that a seed draws, so one seed says little."""
     errors, standard_errors = np.stack([run_methods(task, "unreliable", x) for x in range(3)], 1)
     ratios = standard_errors[:, 1] / standard_errors[:, 0]
-    assert ratios.min() > 1.5 and ratios.mean() > 4
+    assert ratios.min() > 2 and ratios.mean() > 4
     assert (abs(errors[:, 1]) < 2 * standard_errors[:, 1]).all()
 
 

@@ -90,6 +90,10 @@ class Release:
     knots: FloatArray
     absence: NodeAbsence = field(default_factory=NodeAbsence)
 
+    def select_layers(self, layer_count: int | None) -> "Release":
+        rows = slice(layer_count)
+        return Release(self.layers[rows], self.noise[rows], self.knots[rows], self.absence)
+
     def sum_layers(self, layer_count: int | None = None) -> tuple[FloatArray, float]:
         """Return the sum of the first layer_count layers (default: all), and its noise."""
         return self.layers[:layer_count].sum(axis=0), math.hypot(*self.noise[:layer_count])

@@ -7,7 +7,6 @@ import numpy as np
 
 from choiceledger.estimation.inference.estimate import Inference
 from choiceledger.estimation.inference.pooling import PooledDerivatives
-from choiceledger.estimation.inference.population_changes import is_hessian_outdated
 from choiceledger.estimation.measurement.basis import (
     WhiteningBasis,
     create_hessian_block,
@@ -15,15 +14,13 @@ from choiceledger.estimation.measurement.basis import (
     create_score_block,
 )
 from choiceledger.estimation.measurement.matrices import estimate_matrix
-from choiceledger.estimation.measurement.stencils import create_stencils
 from choiceledger.estimation.search.scaling import Scales
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.blocks import Block, Release
-from choiceledger.queries.records import CANDIDATE_COUNT
 
-# The cap of a heavy tail, relative to the bulk's knot. Diaries of unequal length alone put it above
-# the first, so a Hessian of several queries takes the second (journal/bug-cap-repeats-hessians.md).
-_HEAVY_TAIL_CAP, _TILED_HEAVY_TAIL_CAP = 2, 4
+# The cap of a heavy tail, relative to the bulk's knot. Diaries of unequal length alone give up to
+# 2.5 (journal/bug-cap-repeats-hessians.md).
+_HEAVY_TAIL_CAP = 4
 
 
 @dataclass(frozen=True)
@@ -70,8 +67,6 @@ def allocate_round(
         float(hessian.compute_relative_errors().max()),
         derivatives.hessian_measurements[-1],
     )
-    if is_hessian_outdated(scales, derivatives.changed_share - last.hessian_changed_share):
-        return allocate_first_round(None, hessian_tolerance)
     step = inference.point - last.centre
     distance = last.basis.measure_distance(step)
     is_within_tolerance = (
@@ -83,9 +78,7 @@ def allocate_round(
     # Outer products are shrunk toward their basis, and a heavy tail hides part of them.
     values = estimate_matrix(last.releases["score_outer_product"], trusts_basis=True).values
     is_whitened = values[-1] < TUNING.max_condition_number * values[0]
-    is_tiled = len(create_stencils("second_differences", len(values), CANDIDATE_COUNT - 1)) > 1
-    max_cap = _TILED_HEAVY_TAIL_CAP if is_tiled else _HEAVY_TAIL_CAP
-    needs_products = derivatives.score.relative_cap > max_cap or not is_whitened
+    needs_products = derivatives.score.relative_cap > _HEAVY_TAIL_CAP or not is_whitened
     if is_within_tolerance and not needs_products:
         return Allocation()
 

@@ -19,6 +19,9 @@ from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 
 # Noise alone rejects a short move 15% of the time, and this many times once in 4 million fits.
 LAST_MOVE_ATTEMPT_COUNT = 8
+# A reserve pays for new measurements if the population changes near the end. It raises the mean
+# variance by the first fraction, and is at most the second of the budget (journal/late-changes.md).
+_RESERVE_VARIANCE_FRACTION, _MAX_RESERVE_FRACTION = 0.04, 1 / 4
 
 
 def count_estimation_iterations(session: FitSession) -> int:
@@ -36,7 +39,7 @@ class EstimationSchedule:
         round_count: int = TUNING.estimation_round_count,
     ) -> None:
         self._session, self._first_share = session, session.remaining_share
-        self._useful_share = math.inf
+        self._useful_share, self._reserve_share = math.inf, 0.0
         # The separation test and the last move each need an iteration.
         step_count = session.remaining_step_count - 2 - count_information_iterations(session)
         affordable_count = step_count / count_iterations(session, True)
@@ -72,8 +75,8 @@ class EstimationSchedule:
 
     def compute_round_share(self) -> float:
         session = self._session
-        reserved_share = session.final_share + compute_test_share(session)
-        budget = session.remaining_share - min(reserved_share, session.remaining_share / 2)
+        reserved_share = session.final_share + compute_test_share(session) + self._reserve_share
+        budget = session.remaining_share - min(reserved_share, session.remaining_share * 3 / 4)
         share = min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
         return max(share, 1 / session.context.rho_units)
 
@@ -102,6 +105,11 @@ class EstimationSchedule:
         excess = (inference.noise_ratio / self._session.precision.noise_ratio) ** 2 - 1
         spent_share = self._first_share - self._session.remaining_share
         self._useful_share = spent_share * max(excess, len(weights) / self._round_count)
+        if self._session.remaining_step_count == math.inf:
+            variances = inference.noise_errors**2 * spent_share / self._first_share
+            noise_fraction = float(np.mean(variances / (variances + inference.sampling_errors**2)))
+            fraction = min(_RESERVE_VARIANCE_FRACTION / noise_fraction, _MAX_RESERVE_FRACTION)
+            self._reserve_share = fraction * self._first_share
         if (
             len(weights) > 1
             and not next_allocation.hessian

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from choiceledger.estimation.inference.nonlinearity import describe_nonlinearity
-from choiceledger.estimation.inference.population_changes import is_hessian_outdated
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.measurement.matrices import (
     MatrixEstimate,
@@ -50,10 +49,6 @@ def pool_curvature(
     """Per measurement, transforms map derivatives to the last axes, and offsets lie along them."""
     basis = measurements[-1].basis
     indices = [index for index, item in enumerate(measurements) if "hessian" in item.releases]
-    changes = [
-        measurements[indices[-1]].changed_share - measurements[x].changed_share for x in indices
-    ]
-    indices = indices[sum(is_hessian_outdated(scales, share) for share in changes) :]
     indices = indices or [0]
     selected, transforms = [measurements[index] for index in indices], transforms[indices]
     matrices = compute_sandwich_covariance(

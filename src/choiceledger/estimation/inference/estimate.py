@@ -10,10 +10,7 @@ import scipy
 from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.inference.nonlinearity import widen_covariance
 from choiceledger.estimation.inference.pooling import PooledDerivatives, pool_measurements
-from choiceledger.estimation.inference.population_changes import (
-    allow_for_outdated_hessian,
-    is_hessian_outdated,
-)
+from choiceledger.estimation.inference.population_changes import allow_for_outdated_hessian
 from choiceledger.estimation.measurement.measurements import Measurement
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.search.newton import (
@@ -30,6 +27,8 @@ from choiceledger.queries.records import JobContext
 
 # In units. It allows for the rounding of a centre to float32.
 _BOUND_TOLERANCE = 1e-4
+# A search query is sealed without at most this share of the residents.
+_MAX_LATE_SHARE = 0.1
 
 
 @dataclass(frozen=True)
@@ -152,21 +151,23 @@ def infer_optimum(
         covariance,
         unit_covariance,
         step - basis.axes @ derivatives.offset,
-        derivatives.changed_share - derivatives.hessian_measurements[0].hessian_changed_share,
+        derivatives.recent_changed_share,
         active_fractions,
     )
-    if is_hessian_outdated(scales, derivatives.recent_changed_share):
-        # The convergence test then permits a long last step, over which the Hessian may change.
-        covariance += np.outer(step, step) / 4
     score_loadings = basis.axes @ inverse @ score_axes
     shift = score_loadings @ score.mean.excess
     shift_noise = np.linalg.norm(score_loadings, axis=1) * score.mean.excess_noise
+    group_biases = np.hypot(shift, shift_noise)
     shift *= np.abs(shift) > INTERVAL_Z * shift_noise
+    group_biases = group_biases if score.omits_outliers else shift
     # A detectable excess may be of more residents than the estimand caps. Their gradient saturates
     # within about a unit.
-    group_biases = shift / max(np.abs(shift / scales.units).max(), 1)
+    group_biases = group_biases / max(np.abs(group_biases / scales.units).max(), 1)
     biases = np.hypot(score.mean.measure_biases(score_loadings), group_biases)
-    covariance = widen_covariance(covariance, np.sqrt(1 + biases**2 / np.diag(covariance)))
+    factors = np.sqrt(1 + biases**2 / np.diag(covariance))
+    if derivatives.hessian_measurements[0].search_hessian:
+        factors *= _compute_late_node_factors(derivatives)
+    covariance = widen_covariance(covariance, factors)
     errors = np.sqrt(np.diag(covariance))
     return Inference(
         derivatives=derivatives,
@@ -192,6 +193,24 @@ def infer_optimum(
         optimality_gap=(float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)),
         noise_ratio=math.sqrt(resident_count * score.variance / score_variance),
     )
+
+
+def _compute_late_node_factors(derivatives: PooledDerivatives) -> FloatArray:
+    """Return what widens each standard error, if its Hessian is a mean without the late nodes.
+
+    That is too large for a parameter that they do not inform. Everyone's scores then vary less
+    than it implies, by the same ratio.
+    """
+    matrix = derivatives.negative_hessian.floor_matrix()
+    curvatures, products, variances = map(
+        derivatives.basis.compute_diagonal,
+        (matrix, derivatives.outer_products, derivatives.score_covariance),
+    )
+    # Clipping lowers the outer products of all parameters alike.
+    products /= min(float(np.median(products / curvatures)), 1)
+    ratios = np.clip(products / curvatures, 1 - _MAX_LATE_SHARE, 1)
+    factors: FloatArray = np.maximum(np.sqrt(np.minimum(products / variances, 1)) / ratios, 1)
+    return factors
 
 
 def _limit_flattening_step(

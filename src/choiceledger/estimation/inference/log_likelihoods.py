@@ -17,6 +17,8 @@ from choiceledger.queries.intervals import INTERVAL_Z
 LAYER_COUNT = 8
 # The residents beyond the cap, in standard deviations of the noise in their count.
 _CAPPED_NOISE_RATIO = 2
+# Of the totals. A higher cap would leave them, and rho-squared, mostly noise.
+_MAX_RELATIVE_NOISE = 0.1
 
 
 def compute_fit_statistics(
@@ -52,5 +54,7 @@ def compute_fit_statistics(
 
 
 def _estimate_capped_mean(release: Release) -> ClippedMean:
+    limit = _MAX_RELATIVE_NOISE * np.linalg.norm(release.sum_layers(2)[0])
+    release = release.select_layers(max(int(np.sum(release.noise < limit)), 2))
     capped_share = _CAPPED_NOISE_RATIO * float(release.noise[0] / release.knots[0])
     return estimate_clipped_mean(release, capped_share=capped_share, is_exact=True)

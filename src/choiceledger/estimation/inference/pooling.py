@@ -38,7 +38,7 @@ class PooledDerivatives:
         node_absence: that of the scores. Only the last measurement can have replicates.
         far_moment: that of `PooledCurvature`.
         changed_share: the session's, for the population that node_absence allows for.
-        recent_changed_share: the part of it that is later than the Hessian of the first round.
+        recent_changed_share: the part of it that is later than the first pooled Hessian.
     """
 
     basis: WhiteningBasis
@@ -156,7 +156,7 @@ def pool_measurements(
         ),
         far_moment=curvature.far_moment,
         changed_share=changed_share,
-        recent_changed_share=changed_share - measurements[0].hessian_changed_share,
+        recent_changed_share=changed_share - curvature.measurements[0].hessian_changed_share,
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,
         hessian_measurements=curvature.measurements,

@@ -1,8 +1,7 @@
 """Runs the iterations from which the reported estimate, covariance and log-likelihood come."""
 
 import math
-from dataclasses import replace
-from typing import NamedTuple
+from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
@@ -22,11 +21,16 @@ from choiceledger.estimation.inference.diagnostics import (
 from choiceledger.estimation.inference.estimate import Inference, infer_optimum
 from choiceledger.estimation.inference.information import measure_information_ratios
 from choiceledger.estimation.inference.pooling import PooledDerivatives, merge_measurements
-from choiceledger.estimation.inference.population_changes import is_hessian_outdated
+from choiceledger.estimation.inference.population_changes import (
+    complete_estimate,
+    is_hessian_outdated,
+    widen_estimate,
+)
 from choiceledger.estimation.measurement.basis import WhiteningBasis, create_score_block
 from choiceledger.estimation.measurement.matrices import transform_release
 from choiceledger.estimation.measurement.measurements import (
     Measurement,
+    count_iterations,
     measure_move,
     propose_last_move,
 )
@@ -55,22 +59,31 @@ from choiceledger.queries.records import Estimate
 _MAX_PLATEAU_AXIS_LENGTH = 100
 # The fraction by which one round may lower a nest's parameter.
 _MAX_NEST_DECREASE = 1 / 3
+# After a change of the population: the most rounds, and the most relative error that the budget
+# must allow a new Hessian, along a typical direction (journal/late-changes.md).
+_RESTART_ROUND_COUNT, _MAX_RESTART_HESSIAN_ERROR = 5, 0.2
 
 
-class Estimation(NamedTuple):
-    """What the rounds and tests have found so far.
+@dataclass
+class Estimation:
+    """What the rounds and tests have found so far. `_run_rounds` updates it.
 
     Attributes:
+        separation: the result of `find_separated_parameters`, once that has run.
         information_ratios: None if there was no test.
         changed_share: the session's, when the latest sequence of rounds began.
     """
 
-    inference: Inference
-    estimate: Estimate
-    measurements: list[Measurement]
-    is_separated: Mask
-    information_ratios: FloatArray | None
-    changed_share: float
+    inference: Inference = field(init=False)
+    estimate: Estimate = field(init=False)
+    measurements: list[Measurement] = field(default_factory=list)
+    separation: tuple[Mask, Limits] | None = None
+    information_ratios: FloatArray | None = None
+    changed_share: float = 0.0
+
+    @property
+    def is_separated(self) -> Mask:
+        return self.separation[0] if self.separation else np.zeros(len(self.inference.point), bool)
 
 
 def estimate_optimum(
@@ -80,81 +93,122 @@ def estimate_optimum(
 
     If search has a precise Hessian, that serves until the rounds measure their own.
     """
-    point, basis, search_hessian = search.point, search.basis, search.hessian
     if is_hessian_outdated(scales, session.changed_share):
-        search_hessian = None
+        search = replace(search, hessian=None)
     session.is_searching = False
-    layer_count = basis.hessian_layer_count + session.precision.extra_layer_count
-    basis = replace(basis, hessian_layer_count=layer_count)
+    layer_count = search.basis.hessian_layer_count + session.precision.extra_layer_count
+    search = replace(search, basis=replace(search.basis, hessian_layer_count=layer_count))
     schedule = EstimationSchedule(session, search.is_regular)
-    allocation = allocate_first_round(search_hessian, session.precision.hessian_error)
-    measurements: list[Measurement] = []
-    is_separated, is_tested = np.zeros(len(point), bool), False
-    limits: Limits = {}
+    allocation = allocate_first_round(search.hessian, session.precision.hessian_error)
+    return (yield from _run_rounds(session, scales, Estimation(), search, schedule, allocation))
+
+
+def repeat_estimation(
+    session: FitSession, scales: Scales, estimation: Estimation
+) -> Procedure[Estimation]:
+    """Spend what is left on the population that remains after a change.
+
+    If the earlier Hessians still serve, one round finds its optimum, and a second measures there.
+    A parameter that too few of its residents inform keeps its earlier, widened interval.
+    """
+    inference, estimate = estimation.inference, estimation.estimate
+    round_count, allocation = 2, Allocation()
+    if _should_discard_measurements(session, scales, estimation):
+        estimation.measurements = [
+            item
+            for item in estimation.measurements
+            if not is_hessian_outdated(scales, session.changed_share - item.hessian_changed_share)
+        ]
+        round_count = _RESTART_ROUND_COUNT
+        allocation = allocate_first_round(None, session.precision.hessian_error)
+    point = _choose_next_point(scales, inference, True, estimation.is_separated)
+    point = _limit_nest_step(session, inference.derivatives.centre, point)
+    start = SearchResult(point, inference.derivatives.basis)
+    schedule = EstimationSchedule(session, False, round_count)
+    yield from _run_rounds(session, scales, estimation, start, schedule, allocation)
+    is_refuted = estimation.is_separated.any() or not np.all(estimation.information_ratios)
+    if estimate.converged and not (estimation.estimate.converged or is_refuted or session.atlas):
+        later, count = estimation.inference, session.context.resident_count
+        share = later.derivatives.changed_share - inference.derivatives.changed_share
+        estimate = widen_estimate(estimate, share, inference.active_fractions, count)
+        estimation.estimate, is_new = complete_estimate(estimation.estimate, estimate)
+        estimation.inference = replace(later, point=np.where(is_new, later.point, inference.point))
+    return estimation
+
+
+def _run_rounds(
+    session: FitSession,
+    scales: Scales,
+    estimation: Estimation,
+    start: SearchResult,
+    schedule: EstimationSchedule,
+    allocation: Allocation,
+) -> Procedure[Estimation]:
+    point, basis, measurements = start.point, start.basis, estimation.measurements
+    first_index = len(measurements)
     while True:
-        inference = yield from _run_round(
-            session, scales, point, basis, schedule, allocation, measurements, search_hessian
+        estimation.inference = inference = yield from _run_round(
+            session, scales, point, basis, schedule, allocation, measurements, start.hessian
         )
-        estimate = convert_inference(session, scales, inference, is_separated)
-        session.standard_errors = estimate.standard_errors
+        estimation.changed_share = measurements[first_index].changed_share
+        estimation.estimate = convert_inference(session, scales, inference, estimation.is_separated)
+        session.standard_errors = estimation.estimate.standard_errors
+        if _should_discard_measurements(session, scales, estimation):
+            return (yield from repeat_estimation(session, scales, estimation))
         if schedule.is_last_round:
-            changed_share = measurements[0].changed_share
-            if len(measurements) == 1:
-                estimate = create_failed_estimate(session.model, UNCONVERGED)
-                return Estimation(
-                    inference, estimate, measurements, is_separated, None, changed_share
-                )
-            is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
-            ratios = yield from measure_information_ratios(session, scales, inference, is_free)
-            estimate = convert_inference(session, scales, inference, is_separated, ratios)
-            # A limit holds only if the other parameters are known.
-            if limits and estimate.standard_errors.count(None) == is_separated.sum():
-                estimate = replace_intervals(estimate, limits)
-            return Estimation(
-                inference, estimate, measurements, is_separated, ratios, changed_share
-            )
+            yield from _finish_estimation(session, scales, estimation)
+            return estimation
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
         schedule.finish_round(inference, allocation)
         power = 0.0 if _has_diverged(scales, inference) else schedule.whitening_power
         basis = _whiten_scores(scales, inference.derivatives, power)
-        if schedule.is_separation_test_due and not is_tested:
-            is_tested = True
-            is_separated, limits = yield from find_separated_parameters(
+        if schedule.is_separation_test_due and not estimation.separation:
+            estimation.separation = yield from find_separated_parameters(
                 session, scales, inference, schedule.reserved_step_count
             )
-        point = _choose_next_point(scales, inference, len(measurements) == 1, is_separated)
+        is_first_round = len(measurements) == first_index + 1
+        point = _choose_next_point(scales, inference, is_first_round, estimation.is_separated)
         point = _limit_nest_step(session, inference.derivatives.centre, point)
 
 
-def repeat_estimation(
+def _finish_estimation(
     session: FitSession, scales: Scales, estimation: Estimation
-) -> Procedure[Estimation]:
-    """Spend what is left on the scores of the residents who remain after a departure.
+) -> Procedure[None]:
+    """Run the information test, and set the estimate that results."""
+    if not estimation.separation:
+        # A single round has no drift from which to judge convergence.
+        estimation.estimate = create_failed_estimate(session.model, UNCONVERGED)
+        return
+    inference, (is_separated, limits) = estimation.inference, estimation.separation
+    is_free = ~inference.is_at_bound & [x is not None for x in estimation.estimate.standard_errors]
+    ratios = yield from measure_information_ratios(session, scales, inference, is_free)
+    estimate = convert_inference(session, scales, inference, is_separated, ratios)
+    # A limit holds only if the other parameters are known.
+    if limits and estimate.standard_errors.count(None) == is_separated.sum():
+        estimate = replace_intervals(estimate, limits)
+    estimation.estimate, estimation.information_ratios = estimate, ratios
 
-    One round finds their optimum, and a second measures there. The earlier Hessians still serve.
-    """
-    inference, _, measurements, is_separated, ratios, _ = estimation
-    assert ratios is not None
-    schedule, changed_share = EstimationSchedule(session, False, 2), session.changed_share
-    while True:
-        point = _choose_next_point(scales, inference, True, is_separated)
-        point = _limit_nest_step(session, inference.derivatives.centre, point)
-        basis = inference.derivatives.basis
-        inference = yield from _run_round(
-            session, scales, point, basis, schedule, Allocation(), measurements, None
-        )
-        if schedule.is_last_round:
-            estimate = convert_inference(session, scales, inference, is_separated, ratios)
-            return Estimation(
-                inference, estimate, measurements, is_separated, ratios, changed_share
-            )
-        schedule.finish_round(inference, Allocation())
+
+def _should_discard_measurements(
+    session: FitSession, scales: Scales, estimation: Estimation
+) -> bool:
+    """Return whether a change has outdated the Hessian, and the job can pay for a new one."""
+    derivatives = estimation.inference.derivatives
+    share = session.changed_share - derivatives.hessian_measurements[0].hessian_changed_share
+    step_count = _RESTART_ROUND_COUNT * count_iterations(session, True) + LAST_MOVE_ATTEMPT_COUNT
+    if not is_hessian_outdated(scales, share) or session.remaining_step_count < step_count:
+        return False
+    hessian, budget = derivatives.negative_hessian, session.remaining_share - session.final_share
+    error = float(np.median(hessian.compute_relative_errors()))
+    # The share at which the Hessian has its present noise.
+    cost = session.compute_share(1.0, hessian.unit_noise)
+    return error**2 * cost < _MAX_RESTART_HESSIAN_ERROR**2 * TUNING.max_hessian_share * budget
 
 
 def is_repetition_useful(session: FitSession, estimation: Estimation) -> bool:
-    """Return whether `repeat_estimation` should halve an error that a departure has widened."""
+    """Return whether `repeat_estimation` should narrow an error that a change has widened."""
     inference = estimation.inference
     if session.remaining_step_count < math.inf or estimation.information_ratios is None:
         return False
@@ -168,11 +222,11 @@ def is_repetition_useful(session: FitSession, estimation: Estimation) -> bool:
     if estimation.estimate.converged:
         # The rounds since the departure may have removed most of that.
         variances = np.minimum(variances, inference.standard_errors**2 * (1 + late))
-    # The last move keeps half of what is left.
+    # The matrices, the first round and the last move take about half of what is left.
     repeated = sampling + 2 * noise * session.spent_share / max(session.remaining_share, 1e-12)
     # A round since the departure is precise already, and lacks only a measurement at its optimum.
     expected = np.minimum(repeated, (sampling + noise) * (1 + late))
-    return bool((variances > 2**2 * expected).any())
+    return bool((variances > 2 * expected).any())
 
 
 def commit_estimate(

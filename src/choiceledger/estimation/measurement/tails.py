@@ -14,14 +14,21 @@ from choiceledger.queries.radial_code import FloatArray
 BULK_LAYER_COUNT = 2
 # A separate group is distant if it ends in this layer or a later one. It shows in about that many.
 _DISTANT_LAYER_COUNT, _GROUP_LAYER_COUNT = 5, 4
+# In standard deviations of one resident's score. No Newton step can follow a noisier mean.
+_MAX_GROUP_ERROR = 0.3
 
 
 @dataclass(frozen=True)
 class MeanEstimate:
-    """A capped mean, and the release that it came from."""
+    """A capped mean, and the release that it came from.
+
+    Attributes:
+        omits_outliers: whether mean leaves out a distant group, which may move any parameter.
+    """
 
     mean: ClippedMean
     release: Release
+    omits_outliers: bool = False
 
     @property
     def values(self) -> FloatArray:
@@ -94,30 +101,30 @@ def estimate_mean(
 ) -> MeanEstimate:
     """The release's first knot should be near the root mean square of the residents' norms.
 
-    With has_unknown_unit, a distant group is probably the few residents who have that attribute. A
-    cap at their norm would multiply the noise of every parameter, so they count only as the excess.
+    With capped_share, a distant group counts only as the excess if a cap at its norm leaves nothing
+    but noise, or if its size is too uncertain for that cap. So it does with has_unknown_unit, as it
+    is then probably the few residents who have that attribute.
     """
 
     def estimate_from_layers(count: int | None) -> ClippedMean:
         return estimate_clipped_mean(
-            _select_layers(release, count),
-            norms and _select_layers(norms, count),
+            release.select_layers(count),
+            norms and norms.select_layers(count),
             capped_share=TUNING.capped_share_ratio * capped_share,
             min_cap=release.knots[BULK_LAYER_COUNT - 1],
         )
 
     mean = estimate_from_layers(None)
-    if not has_unknown_unit or mean.layer_count < _DISTANT_LAYER_COUNT:
-        return MeanEstimate(mean, release)
+    whole = MeanEstimate(mean, release)
+    is_unusable = mean.error.max() > _MAX_GROUP_ERROR or mean.cap < whole.max_norm / 4
+    has_outliers = bool(capped_share and is_unusable and whole.compute_outlier_part().any())
+    if not (has_unknown_unit or has_outliers) or mean.layer_count < _DISTANT_LAYER_COUNT:
+        return whole
     lengths = np.linalg.norm(release.layers, axis=1) / release.noise
     # An ordinary tail falls by more over two layers.
     if lengths[mean.layer_count - 3] > 2 * lengths[mean.layer_count - 2 :].max():
-        return MeanEstimate(mean, release)
+        return whole
     near = estimate_from_layers(max(mean.layer_count - _GROUP_LAYER_COUNT, BULK_LAYER_COUNT + 1))
     total, noise = release.sum_layers(mean.layer_count)
     near = replace(near, excess=total - near.values, excess_noise=noise)
-    return MeanEstimate(near, release)
-
-
-def _select_layers(release: Release, count: int | None) -> Release:
-    return Release(release.layers[:count], release.noise[:count], release.knots[:count])
+    return MeanEstimate(near, release, not has_unknown_unit)
