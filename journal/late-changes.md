@@ -25,7 +25,28 @@ dropped old Hessians and one that scheduled a new one. Otherwise the rounds are 
 `python -m benchmarks.accuracy.late_changes`. Cells: fits converged / largest error from the final population's pooled fit, in reported standard errors / median of the widest interval over that without a change.
 Before is on 5 seeds, with the limit of 4 on a heavy tail's cap for every model. After is on 10 other seeds.
 
-TABLE
+| Case | Steps left | Before | After |
+|---|---|---|---|
+| `tenth` | 1 | 5 of 5 / 0.8 / 20.3 | 10 of 10 / 1.3 / 1.6 |
+| `tenth` | 2 | 5 of 5 / 1.1 / 2.5 | 10 of 10 / 0.9 / 1.4 |
+| `tenth` | 3 | 5 of 5 / 1.1 / 1.5 | 10 of 10 / 1.0 / 1.2 |
+| `tenth_noisy` | 1 | 5 of 5 / 0.6 / 20.5 | 10 of 10 / 1.2 / 4.7 |
+| `tenth_noisy` | 2 | 5 of 5 / 0.8 / 2.8 | 10 of 10 / 1.4 / 2.7 |
+| `tenth_noisy` | 3 | 5 of 5 / 1.0 / 2.8 | 10 of 10 / 1.6 / 2.3 |
+| `half_of_district` | 1 | 5 of 5 / 0.8 / 19.2 | 10 of 10 / 1.4 / 3.7 |
+| `half_of_district` | 2 | 5 of 5 / 0.7 / 53.5 | 10 of 10 / 3.7 / 2.0 |
+| `half_of_district` | 3 | 5 of 5 / 0.7 / 43.9 | 10 of 10 / 1.4 / 2.9 |
+| `large_district` | 1 | 5 of 5 / 1.0 / 99.9 | 10 of 10 / 2.7 / 4.6 |
+| `large_district` | 2 | 5 of 5 / 0.6 / 85.7 | 10 of 10 / 1.6 / 4.5 |
+| `large_district` | 3 | 5 of 5 / 0.5 / 85.5 | 10 of 10 / 0.9 / 4.3 |
+| `small_district` | 1 | 5 of 5 / 0.6 / 106.7 | 10 of 10 / 2.7 / 34.4 |
+| `small_district` | 2 | 5 of 5 / 0.7 / 48.4 | 10 of 10 / 2.1 / 16.7 |
+| `small_district` | 3 | 3 of 5 / 0.4 / 82.6 | 10 of 10 / 2.8 / 39.5 |
+| `import` | 1 | 5 of 5 / 1.2 / 94.0 | 10 of 10 / 1.0 / 1.8 |
+| `import` | 2 | 3 of 5 / 0.3 / 364.8 | 10 of 10 / 1.1 / 2.2 |
+| `import` | 3 | 5 of 5 / 4.1 / 8.4 | 10 of 10 / 1.4 / 1.8 |
+
+Part of each ratio is inherent: 600 residents remain of the large district, and 150 of the small one. The largest error of the 300 fits after the change was 3.7, and the widest interval, of a small district that kept its earlier one, grew 570 times.
 
 ## Three restored tests
 
