@@ -13,7 +13,7 @@ That had been hidden by making small models measure their Hessian in nearly ever
 | Pool all rounds, with a larger allowance | Valid, but the old rounds keep some weight, and that weight times the allowance is what made the intervals wide |
 | **Keep a reserve, and start the estimation again** | Chosen |
 
-**The reserve** is what raises the mean variance by 4%, and at most a quarter of the budget. So it is large exactly where noise matters little. If nothing changes it is not spent, and stays with the residents.
+**The reserve** is what raises the mean variance by 4%, and at most a quarter of the budget. So it is large exactly where noise matters little. A fit whose Hessian is still 20% uncertain keeps none. If nothing changes it is not spent, and stays with the residents.
 
 **A change that may alter a tenth of a parameter's curvature** discards the earlier measurements, if the rest of the budget can measure a Hessian to 20%. Up to five new rounds follow. That replaced two separate rules, one that
 dropped old Hessians and one that scheduled a new one. Otherwise the rounds are pooled as before, and the allowance now counts up to the whole extrapolation as an error, in either direction.

@@ -8,7 +8,7 @@ import math
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -143,6 +143,7 @@ def run_job(
         nodes.allows_replicates,
         allows_comparison=nodes.allows_comparison,
     )
+    context = replace(context, base_changed_count=nodes.imported_count)
     planner = create_planner(task, context)
     steps = list(earlier_steps)
     for step in steps:

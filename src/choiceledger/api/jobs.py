@@ -21,19 +21,29 @@ Percent = Annotated[int, Meta(ge=0, le=100)]
 
 DEFAULT_QUERY_TIMEOUT_SECONDS = 300.0
 DEFAULT_PARTICIPATION_PERCENT = 50
+DEFAULT_PRECISION, PRECISION_LIMITS = 1.5, (1.01, 100)
 
 
 class Budget(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """epsilon alone is the job's budget. With a precision, or if it is None, a cap applies."""
+
     purpose: Annotated[str, Meta(min_length=1, max_length=200)]
-    epsilon: float
+    epsilon: float | None = None
+    precision: float | msgspec.UnsetType = msgspec.UNSET
     delta: float = DEFAULT_DELTA
     sample: Sample = "all"
 
     def __post_init__(self) -> None:
         # A client checks this before encoding, because JSON cannot carry NaN or infinity.
         validate_delta(self.delta)
-        if not 0 < self.epsilon < math.inf:
+        if self.epsilon is not None and not 0 < self.epsilon < math.inf:
             raise PrivacyParameterError(f"epsilon={self.epsilon} is not a finite, positive number")
+        lower, upper = PRECISION_LIMITS
+        if self.precision is not msgspec.UNSET and not lower <= self.precision <= upper:
+            raise PrivacyParameterError(
+                f"precision={self.precision} is outside [{lower}, {upper}]; it is the standard "
+                "errors over those of a non-private fit"
+            )
 
 
 class PlanRequest(Budget, frozen=True, kw_only=True, omit_defaults=True):
@@ -69,11 +79,15 @@ class OutageRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
 
 class Allowance(msgspec.Struct, frozen=True):
-    """At least resident_count consenting residents have this much neither spent nor reserved."""
+    """At least resident_count consenting residents have this much neither spent nor reserved.
+
+    fit_count is how many jobs of the plan's cost that pays for, within the institution's quota.
+    """
 
     resident_count: int
     epsilon: float
     rho: float
+    fit_count: int | None = None
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -94,6 +108,8 @@ class Plan(msgspec.Struct, frozen=True):
         missing_column_count: the residents who consent but whose node lacks one of the columns.
         unreachable_count: the residents who are not in the cohort because their node is not ready.
         reserved_count: if the job would queue, the residents that it would wait for.
+        epsilon, cap_epsilon: with a precision, what the fit should cost if no resident is extreme,
+            and the most that it may. rho and the forecast are then those of the first.
     """
 
     parameter_count: int
@@ -114,6 +130,8 @@ class Plan(msgspec.Struct, frozen=True):
     missing_column_count: int = 0
     unreachable_count: int = 0
     reserved_count: int = 0
+    epsilon: float | None = None
+    cap_epsilon: float | None = None
 
 
 class AllResidentsInterval(msgspec.Struct, frozen=True):

@@ -3,7 +3,9 @@
 import os
 from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Unpack
+from typing import TYPE_CHECKING, Any, Unpack
+
+import msgspec
 
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
@@ -37,7 +39,8 @@ class Client(AnalysisClient):
         model: ModelSource | None = None,
         *,
         purpose: str,
-        epsilon: float,
+        epsilon: float | None = None,
+        precision: float | None = None,
         delta: float = DEFAULT_DELTA,
         sample: api.Sample = "all",
         iterations: int | None = None,
@@ -55,6 +58,7 @@ class Client(AnalysisClient):
             task=task,
             purpose=purpose,
             epsilon=epsilon,
+            precision=msgspec.UNSET if precision is None else precision,
             delta=delta,
             sample=sample,
             usable_percent=usable_percent,
@@ -90,9 +94,23 @@ class Client(AnalysisClient):
         Args:
             iterations: an exact number of steps. By default the fit stops when it is done.
             start_from: a finished fit whose estimates start the parameters of the same names.
+                If it is of the same model, its measurements count too.
         """
         task = _create_fit_request(model, iterations, start_from, proposer)
         return self.submit_task(task, **options)
+
+    def extend(self, fit: FitReference, **options: Any) -> "FitResult":
+        """Continue a finished fit from the measurements that it paid for, as a new job.
+
+        options are `JobOptions`. The purpose and the sample are those of fit.
+        """
+        return self.get_result(self.wait(self.submit_extension(fit, **options).job_id).job_id)
+
+    def submit_extension(self, fit: FitReference, **options: Any) -> api.JobStatus:
+        """As `extend`, but return at once."""
+        job = self.get_job(get_fit_id(fit))
+        options = {"purpose": job.purpose, "sample": job.sample} | options
+        return self.submit_task(tasks.ExtensionRequest(get_fit_id(fit)), **options)
 
     def search(self, models: SearchSources, **options: Unpack[JobOptions]) -> "SearchResult":
         """Fit and rank model files, or the variants of catalogs, and wait for the result."""

@@ -32,7 +32,9 @@ class JobOptions(TypedDict, total=False):
 
     Attributes:
         purpose: what residents must have consented to.
-        epsilon, delta: the job's whole privacy budget.
+        epsilon, delta: the job's whole privacy budget. An analysis needs one.
+        precision: a fit or search spends what it needs for standard errors of this multiple of the
+            non-private ones, and epsilon is a cap. Without either, it is 1.5.
         name: shown to the researcher and to residents.
         job_id: random by default. Repeating a call with one job_id starts only one job.
         query_timeout_seconds: how long a query waits for a node that is slow but alive.
@@ -45,7 +47,8 @@ class JobOptions(TypedDict, total=False):
     """
 
     purpose: Required[str]
-    epsilon: Required[float]
+    epsilon: float
+    precision: float
     delta: float
     name: str
     job_id: str

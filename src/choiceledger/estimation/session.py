@@ -26,6 +26,7 @@ from choiceledger.queries.records import JobContext, Move, QueryPlan, StepResult
 
 if TYPE_CHECKING:
     from choiceledger.estimation.inference.estimate import Inference
+    from choiceledger.estimation.reuse import FitRecord
     from choiceledger.estimation.search.scaling import Scales
 
 _Result = TypeVar("_Result")
@@ -36,6 +37,9 @@ Outcome = tuple[dict[str, Release], StepResult]
 @dataclass
 class FitSession:
     """The state that every stage of a fit shares. Shares are fractions of context.rho_units.
+
+    That is the fit's *budget*. It includes what a continued fit had spent. With target_precision it
+    lies below the job's cap, and `set_budget` changes it.
 
     Attributes:
         incumbent: in reported units.
@@ -48,6 +52,11 @@ class FitSession:
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
         changed_share: the sum, over the steps, of the share of the residents who had changed.
+        target_precision: the requested one, or None to spend the whole budget.
+        spent_units: the cost of the steps so far, with those of a continued fit.
+        available_units: what the ledger still lets the job spend.
+        changed_count: that of the latest step.
+        record: what a later job can continue from, once the estimation has begun.
         outcome: what the committed estimate came from, for the members of a search.
     """
 
@@ -58,7 +67,6 @@ class FitSession:
     has_derivatives: bool = False
     is_first_start: bool = True
     is_resumed: bool = False
-    remaining_share: float = 1.0
     mean_weight: float = 1.0
     is_searching: bool = True
     atlas: Atlas | None = None
@@ -66,16 +74,28 @@ class FitSession:
     independent_plans: Sequence[QueryPlan] = ()
     changed_share: float = 0.0
     outcome: "tuple[Scales, Inference] | None" = None
+    record: "FitRecord | None" = None
     cohort_size: int = field(init=False)
     generator: np.random.Generator = field(init=False)
+    target_precision: float | None = field(init=False, default=None)
+    spent_units: int = field(init=False, default=0)
+    available_units: int = field(init=False)
+    changed_count: int = field(init=False)
     _sum_noise: float = field(init=False)
-    _changed_count: int = field(init=False, default=0)
 
     def __post_init__(self) -> None:
         self.incumbent = self.round_parameters(self.incumbent)
         self.cohort_size = self.context.resident_count
         self.generator = np.random.default_rng(self.context.seed % 2**64)
-        self._sum_noise = compute_sum_noise(self.context, self.context.rho_units)
+        self.available_units = self.context.rho_units
+        self.changed_count = self.context.base_changed_count
+        # That of a query of one rho unit.
+        self._sum_noise = compute_sum_noise(self.context, 1)
+
+    def set_budget(self, rho_units: float) -> None:
+        """Make rho_units the budget, as far as the cap allows. Shares then refer to it."""
+        units = min(max(math.ceil(rho_units), self.spent_units + 1), self.cap_units)
+        self.context = replace(self.context, rho_units=max(units, 1))
 
     def create_inner(
         self, model: Model, incumbent: FloatArray, atlas: Atlas | None
@@ -83,6 +103,7 @@ class FitSession:
         """Return a session in other parameters that goes on from this one, for `run_converted`."""
         inner = copy.copy(self)
         inner.model, inner.atlas, inner.is_first_start = model, atlas, False
+        inner.record = None
         inner.incumbent = inner.round_parameters(incumbent)
         return inner
 
@@ -95,6 +116,30 @@ class FitSession:
         """The cost of the log-likelihood, which must also detect residents with large weights."""
         weighted_share = TUNING.weighted_final_share if self.model.weight_column else 0.0
         return max(self.precision.final_share, weighted_share)
+
+    @property
+    def cap_units(self) -> int:
+        return self.spent_units + self.available_units
+
+    @property
+    def remaining_units(self) -> int:
+        return max(min(self.context.rho_units, self.cap_units) - self.spent_units, 0)
+
+    @property
+    def remaining_share(self) -> float:
+        return self.remaining_units / self.context.rho_units
+
+    @property
+    def spare_share(self) -> float:
+        """What new measurements may cost. With a cap, that is as much again as was spent."""
+        if not self.target_precision:
+            return self.remaining_share
+        units = min(self.spent_units, self.available_units)
+        return max(units / self.context.rho_units, self.remaining_share)
+
+    def claim_spare_share(self) -> None:
+        if self.target_precision:
+            self.set_budget(self.spent_units + self.spare_share * self.context.rho_units)
 
     @property
     def spent_share(self) -> float:
@@ -111,7 +156,7 @@ class FitSession:
     @property
     def unit_noise(self) -> float:
         """The noise in a mean of vectors with a clip norm of 1, if it had the whole budget."""
-        return self._sum_noise / self.cohort_size
+        return self._sum_noise / math.sqrt(self.context.rho_units) / self.cohort_size
 
     def compute_share(self, clip_norm: float, noise: float) -> float:
         """Return the share at which a mean of vectors with that clip_norm has that noise."""
@@ -172,12 +217,11 @@ class FitSession:
         result = yield plan
         self.incumbent = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
         self.cohort_size = result.cohort_size
-        self.changed_share += (result.changed_count - self._changed_count) / result.eligible_count
-        self._changed_count = result.changed_count
-        self.remaining_share = result.remaining_rho_units / self.context.rho_units
-        self._sum_noise = result.noise_stddev * math.sqrt(
-            result.plan.rho_units / self.context.rho_units
-        )
+        self.changed_share += (result.changed_count - self.changed_count) / result.eligible_count
+        self.changed_count = result.changed_count
+        self.spent_units += result.plan.rho_units
+        self.available_units = result.remaining_rho_units
+        self._sum_noise = result.noise_stddev * math.sqrt(result.plan.rho_units)
         self.remaining_step_count -= 1
         return decode_blocks(decode_statistic(result.plan.statistic).blocks, result), result
 
@@ -210,6 +254,7 @@ class FitSession:
         """Run a procedure of inner, whose parameters convert_plan maps to this session's."""
         plan = next(procedure)
         while True:
+            self.context = inner.context
             converted = convert_plan(plan)
             others = [*map(convert_plan, inner.independent_plans)]
             _, result = yield from self.run_plan(converted, others)

@@ -28,6 +28,8 @@ class FitTask(Task, frozen=True, tag="fit", omit_defaults=True):
         can_omit_trips: whether missing or undefined values may select residents, as a filter does.
         continuous_columns: the case-folded columns that the dictionary shows to be no indicators.
         column_ranges: by `compute_name_key` of a name, if the model has a nonlinear term.
+        precision: if given, the job's budget is a cap, and the fit spends what this needs.
+        base_record: the `Estimate.record` of a fit of this model, from which this one continues.
     """
 
     model_text: str
@@ -38,6 +40,8 @@ class FitTask(Task, frozen=True, tag="fit", omit_defaults=True):
     can_omit_trips: bool = False
     continuous_columns: tuple[str, ...] = ()
     column_ranges: dict[str, ColumnRange] = {}
+    precision: float | None = None
+    base_record: bytes = b""
 
     def resolve(
         self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()

@@ -174,6 +174,7 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
         outage_covariance: what covariance must gain to hold for the residents of an outage too.
         quadratic: the shape of a fit's log-likelihood near the estimate.
         members: the results of a search, as `tasks.search.results` encodes them.
+        record: a fit's measurements, as `estimation.reuse` encodes them.
     """
 
     progress: float
@@ -190,6 +191,7 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
     outage_covariance: bytes = b""
     quadratic: QuadraticRecord | None = None
     members: bytes = b""
+    record: bytes = b""
 
 
 @dataclass(frozen=True)

@@ -73,6 +73,10 @@ class TaskHandler(TaskDescription, ABC):
         """Whether the job starts with the count of `minimum_count`."""
         return self.selects_residents
 
+    def forecast_cost(self, context: JobContext) -> int:
+        """Return the least that the job should cost, which may exceed a cap in context."""
+        return context.rho_units
+
     @abstractmethod
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         """Flag the trips that contribute to the results."""

@@ -14,7 +14,14 @@ from choiceledger.tasks.common.minimum_count import MinimumCountPlanner
 from choiceledger.tasks.handlers import TaskDescription, TaskHandler, TaskKind
 from choiceledger.tasks.requests import import_task_modules
 
-__all__ = ["Forecast", "TaskDescription", "create_planner", "describe_task", "forecast_precision"]
+__all__ = [
+    "Forecast",
+    "TaskDescription",
+    "create_planner",
+    "describe_task",
+    "forecast_cost",
+    "forecast_precision",
+]
 
 
 class UnknownTaskError(ChoiceLedgerError):
@@ -58,6 +65,10 @@ def create_planner(task: Task, context: JobContext) -> Planner:
     if handler.counts_residents:
         return MinimumCountPlanner(handler, context)
     return handler.create_planner(context)
+
+
+def forecast_cost(task: Task, context: JobContext) -> int:
+    return describe_task(task).forecast_cost(_apply_minimums(context))
 
 
 def forecast_precision(task: FitTask, context: JobContext) -> Forecast:

@@ -1,6 +1,6 @@
 """`choiceledger job`: follow and control a researcher's jobs."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -11,7 +11,9 @@ from choiceledger.cli.research.submission import (
     job_argument,
     outage_options,
     pass_client,
+    precision_options,
     print_job,
+    run_options,
 )
 
 if TYPE_CHECKING:
@@ -20,7 +22,7 @@ if TYPE_CHECKING:
 
 @click.group("job", commands=dict(result_commands.commands))
 def job_command() -> None:
-    """Follow your jobs, and use their results at no charge."""
+    """Follow your jobs, extend them, and use their results at no charge."""
 
 
 @job_command.command("show")
@@ -46,6 +48,16 @@ def wait_for_job(
 ) -> None:
     """Wait until the job ends, and print its result."""
     follow_job(client, job_id, as_json, timeout_seconds=timeout_seconds)
+
+
+@job_command.command("extend")
+@click.argument("fit", metavar="JOB")
+@precision_options
+@run_options
+@pass_client
+def extend_job(client: "Client", as_json: bool, detach: bool, **options: Any) -> None:
+    """Continue a finished fit from the measurements that it paid for, as a new job."""
+    follow_job(client, client.submit_extension(**options).job_id, as_json, detach)
 
 
 @job_command.command("cancel")

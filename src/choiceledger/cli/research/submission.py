@@ -37,15 +37,30 @@ def pass_client(command: Command) -> Command:
     return run_command
 
 
-_budget_options = combine_options(
+_purpose_options = combine_options(
     click.option("--purpose", required=True, help="What residents must have consented to."),
-    click.option("--epsilon", type=float, required=True, help="The job's whole privacy budget."),
-    click.option("--delta", type=float, help="The delta of that budget.  [default: 1e-7]"),
     click.option(
         "--sample",
         type=click.Choice(["all", "estimation", "holdout"]),
         help="Use and charge only a fixed, random half of the residents.  [default: all]",
     ),
+)
+_delta_option = click.option("--delta", type=float, help="The delta of epsilon.  [default: 1e-7]")
+precision_options = combine_options(
+    click.option(
+        "--precision",
+        type=float,
+        metavar="RATIO",
+        help="Spend what standard errors of this multiple of the non-private ones need.  "
+        "[default: 1.5, without --epsilon]",
+    ),
+    click.option(
+        "--epsilon",
+        type=float,
+        help="The job's whole privacy budget. With --precision, its cap.  "
+        "[default: the consortium's cap]",
+    ),
+    _delta_option,
 )
 outage_options = combine_options(
     click.option(
@@ -63,8 +78,7 @@ outage_options = combine_options(
         help="Above this share, wait two minutes first.  [default: 5, or 0 in a small consortium]",
     ),
 )
-job_options = combine_options(
-    _budget_options,
+run_options = combine_options(
     click.option("--name", help="A title, which residents see too."),
     click.option("--job-id", help="Repeating a command with one ID starts only one job."),
     click.option(
@@ -94,13 +108,20 @@ job_options = combine_options(
     ),
     click.option("--detach", is_flag=True, help="Print the job's ID and do not wait."),
 )
+job_options = combine_options(
+    _purpose_options,
+    click.option("--epsilon", type=float, required=True, help="The job's whole privacy budget."),
+    _delta_option,
+    run_options,
+)
+precise_job_options = combine_options(_purpose_options, precision_options, run_options)
 _search_options = combine_options(
     click.option(
         "--iterations",
         type=int,
         help="Run exactly this many steps.  [default: until done]",
     ),
-    click.option("--start-from", metavar="JOB", help="Start at the estimates of a finished fit."),
+    click.option("--start-from", metavar="JOB", help="Start from a finished fit, and reuse it."),
 )
 job_argument = click.argument("job_id", metavar="JOB")
 
@@ -136,7 +157,8 @@ def follow_job(
 @click.command("plan")
 @click.argument("model", type=click.Path(path_type=Path), required=False)
 @_search_options
-@_budget_options
+@_purpose_options
+@precision_options
 @click.option(
     "--usable-percent",
     type=FiniteRange(0, 100, min_open=True),
@@ -147,7 +169,7 @@ def follow_job(
 def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
     """Show a job's cohort and the allowance left; spends nothing.
 
-    With MODEL, also forecast the precision of its fit.
+    With MODEL, also forecast the cost and the precision of its fit, and how many such fits remain.
     """
     from choiceledger.client.reporting.tables import format_plan
 
@@ -158,7 +180,7 @@ def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
 @click.command("fit")
 @click.argument("model", type=click.Path(path_type=Path))
 @_search_options
-@job_options
+@precise_job_options
 @click.option(
     "--proposer",
     type=click.Choice(["surrogate", "newton", "plain"]),

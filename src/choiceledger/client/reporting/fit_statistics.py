@@ -42,6 +42,12 @@ _DEFINITIONS = {
     "node_disagreement": _Definition(
         "the standard deviation of that parameter between data nodes, beyond sampling", lower=0
     ),
+    "precision": _Definition(
+        "the standard errors over those of a non-private fit, for the median parameter"
+    ),
+    "reused_rho": _Definition(
+        "what earlier jobs paid for the measurements that this fit continues"
+    ),
     "capped_resident_count": _Definition(
         "the number of extreme residents whose influence on the estimates is capped"
     ),

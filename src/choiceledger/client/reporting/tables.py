@@ -186,11 +186,18 @@ def format_plan(plan: Plan) -> str:
         ("Refusals", f"about {plan.refused_count:,} lack the allowance for it"),
         ("Budget", f"rho {plan.rho:.3g}; the rho of all jobs adds up"),
     ]
+    if plan.epsilon and plan.cap_epsilon:
+        rows[-1] = (
+            "Cost",
+            f"about epsilon {plan.epsilon:.2g} (rho {plan.rho:.2g}), and several times that rho "
+            f"with extreme residents; the cap is epsilon {plan.cap_epsilon:g}",
+        )
     rows += [
         (
             "" if index else "Allowance left",
             f"at least epsilon {allowance.epsilon:g} (rho {allowance.rho:.3g}) for about "
-            f"{allowance.resident_count:,} residents",
+            f"{allowance.resident_count:,} residents"
+            + ("" if allowance.fit_count is None else f": {allowance.fit_count:,} such fits"),
         )
         for index, allowance in enumerate(plan.remaining_allowances)
     ]
@@ -206,6 +213,7 @@ def format_plan(plan: Plan) -> str:
                 f"{plan.heavy_tail_error_ratio or plan.standard_error_ratio:.2f} times those of a "
                 f"non-private fit, as in a survey of up to {plan.effective_resident_count:,} people"
             )
-            rows.append(("Spending", f"about {plan.budget_share:.0%} of this job's budget"))
+            if not plan.cap_epsilon:
+                rows.append(("Spending", f"about {plan.budget_share:.0%} of this job's budget"))
             rows += [("Precision", precision), ("", plan.precision_note or "")]
     return format_table(rows + [("WARNING", text) for text in plan.warnings], text_column_count=2)

@@ -30,6 +30,10 @@ class Allocation:
     hessian: float = 0.0
     outer_product: float = 0.0
 
+    @property
+    def score(self) -> float:
+        return 1 - TUNING.norm_share - self.hessian - self.outer_product
+
     def create_blocks(self, scales: Scales, basis: WhiteningBasis, share: float) -> list[Block]:
         """The last block is the score's."""
         score = create_score_block(len(basis.axes), share, scales.active_fraction)

@@ -5,8 +5,10 @@ import math
 import msgspec
 
 from choiceledger.estimation.budget.funding import compute_budget_deficit
+from choiceledger.estimation.budget.targets import compute_noise_variance, forecast_budget
 from choiceledger.estimation.inference.diagnostics import advise_epsilon
 from choiceledger.estimation.measurement.measurements import count_iterations
+from choiceledger.estimation.reuse import decode_record
 from choiceledger.estimation.search.optimizer import (
     can_steer_by_products,
     is_hessian_slow,
@@ -20,8 +22,6 @@ from choiceledger.queries.records import JobContext
 # These describe the fits in docs/estimation.md. They affect no fit.
 _TYPICAL_SEARCH_ROUND_COUNT = 3
 _TYPICAL_OTHER_ITERATION_COUNT = 10
-_TYPICAL_SCORE_SHARE = 0.6
-_TYPICAL_CLIP_NORM = 2.4
 _TYPICAL_MIN_SHARE = 0.3
 # The upper end of the range. Real surveys have caps of up to 6 times the typical clip norm, and a
 # bias bound that exceeds the noise (journal/underfunded-fits.md).
@@ -58,13 +58,22 @@ class Forecast(msgspec.Struct, frozen=True):
     warnings: tuple[str, ...] = ()
 
 
+def forecast_cost(task: FitTask, context: JobContext) -> int:
+    """Return the first budget of a fit with a precision. It costs at least about that much."""
+    if not task.precision:
+        return context.rho_units
+    model = parse_model(task.model_text)
+    units = forecast_budget(FitSession(model, context, model.start_values), task.precision)
+    record = decode_record(task.base_record)
+    return max(units - record.spent_units, record.spent_units // 16, 1) if record else units
+
+
 def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     model = parse_model(task.model_text)
     size, has_derivatives = len(model.parameters), task.proposer == "newton"
     session = FitSession(model, context, model.start_values, has_derivatives=has_derivatives)
     sum_noise = session.unit_noise * context.resident_count
-    variance = size * (_TYPICAL_CLIP_NORM * sum_noise) ** 2
-    variance /= _TYPICAL_SCORE_SHARE * context.resident_count
+    variance = compute_noise_variance(session)
     share = min(max(variance / session.precision.noise_ratio**2, _TYPICAL_MIN_SHARE), 1.0)
     variance /= share
     # With a tail index of 2, the last detectable layer has a squared knot near the cohort size

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from choiceledger.estimation.budget import targets
 from choiceledger.estimation.budget.allocation import Allocation
 from choiceledger.estimation.inference.estimate import Inference
 from choiceledger.estimation.inference.information import (
@@ -22,6 +23,10 @@ LAST_MOVE_ATTEMPT_COUNT = 8
 # A reserve pays for new measurements if the population changes near the end. It raises the mean
 # variance by the first fraction, and is at most the second of the budget (journal/late-changes.md).
 _RESERVE_VARIANCE_FRACTION, _MAX_RESERVE_FRACTION = 0.04, 1 / 4
+# With a target precision: the most by which one round may raise the budget, and the multiple of the
+# cap from which a measured need ends the fit.
+MAX_BUDGET_GROWTH, UNAFFORDABLE_RATIO = 3.0, 1.5
+_MAX_OVERHEAD_RATIO = 4
 
 
 def count_estimation_iterations(session: FitSession) -> int:
@@ -37,9 +42,13 @@ class EstimationSchedule:
         session: FitSession,
         is_regular: bool,
         round_count: int = TUNING.estimation_round_count,
+        earlier_units: float = 0.0,
     ) -> None:
-        self._session, self._first_share = session, session.remaining_share
-        self._useful_share, self._reserve_share = math.inf, 0.0
+        """earlier_units is the worth of the earlier rounds that these will be pooled with."""
+        self._session, self._first_units = session, session.remaining_units
+        self._first_budget = session.context.rho_units
+        self._useful_units, self._reserve_units, self._needed_budget = math.inf, 0.0, 0.0
+        self._first_spent_units, self._earlier_units = session.spent_units, earlier_units
         # The separation test and the last move each need an iteration.
         step_count = session.remaining_step_count - 2 - count_information_iterations(session)
         affordable_count = step_count / count_iterations(session, True)
@@ -73,12 +82,20 @@ class EstimationSchedule:
         round_count = len(self._weights) * count_iterations(self._session, True)
         return round_count + count_information_iterations(self._session) + 1
 
+    @property
+    def _pooled_units(self) -> float:
+        return self._earlier_units + self._session.spent_units - self._first_spent_units
+
+    @property
+    def _spent_fraction(self) -> float:
+        return self._pooled_units / (self._pooled_units + self._session.remaining_units)
+
     def compute_round_share(self) -> float:
-        session = self._session
-        reserved_share = session.final_share + compute_test_share(session) + self._reserve_share
-        budget = session.remaining_share - min(reserved_share, session.remaining_share * 3 / 4)
-        share = min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
-        return max(share, 1 / session.context.rho_units)
+        session, total = self._session, self._session.context.rho_units
+        reserved = session.final_share + compute_test_share(session) + self._reserve_units / total
+        budget = session.remaining_share - min(reserved, session.remaining_share * 3 / 4)
+        share = min(budget, self._useful_units / total) * self._weights[0] / sum(self._weights)
+        return max(share, 1 / total)
 
     def divide_iterations(self, allocation: Allocation) -> list[int]:
         """Return, for each move of this round, how often its first differences are measured."""
@@ -97,26 +114,68 @@ class EstimationSchedule:
 
     def forecast_noise(self, inference: Inference) -> float:
         """Return what `Inference.noise_ratio` will be once the whole budget is spent."""
-        spent_fraction = 1 - self._session.remaining_share / self._first_share
-        return inference.noise_ratio * math.sqrt(spent_fraction)
+        return inference.noise_ratio * math.sqrt(self._spent_fraction)
 
     def finish_round(self, inference: Inference, next_allocation: Allocation) -> None:
-        weights = self._weights[1:]
-        excess = (inference.noise_ratio / self._session.precision.noise_ratio) ** 2 - 1
-        spent_share = self._first_share - self._session.remaining_share
-        self._useful_share = spent_share * max(excess, len(weights) / self._round_count)
-        if self._session.remaining_step_count == math.inf:
-            variances = inference.noise_errors**2 * spent_share / self._first_share
-            noise_fraction = float(np.mean(variances / (variances + inference.sampling_errors**2)))
-            fraction = min(_RESERVE_VARIANCE_FRACTION / noise_fraction, _MAX_RESERVE_FRACTION)
-            self._reserve_share = fraction * self._first_share
-        if (
-            len(weights) > 1
-            and not next_allocation.hessian
-            and self.forecast_noise(inference) < 0.5
-        ):
-            # The noise will matter little, so a better basis is not worth the time of more rounds.
-            # The last round must start near the estimate, for the convergence test.
-            is_near = spent_share > self._session.remaining_share
+        session, weights = self._session, self._weights[1:]
+        spent_units = session.spent_units - self._first_spent_units
+        if not session.target_precision:
+            self._limit_spending(inference, spent_units * len(weights) / self._round_count)
+        elif not self._adjust_budget(inference, session.target_precision, next_allocation):
+            weights, self._useful_units = [1.0], spent_units / (self._round_count - len(weights))
+        is_noise_small = session.target_precision or self.forecast_noise(inference) < 0.5
+        if len(weights) > 1 and not next_allocation.hessian and is_noise_small:
+            # A better basis is not worth the time of more rounds. The last round must start near
+            # the estimate, for the convergence test.
+            is_near = 2 * self._spent_fraction > 1
             weights = [1.0] if is_near else [sum(weights[:-1]), weights[-1]]
         self._weights = weights
+
+    def _limit_spending(self, inference: Inference, min_units: float) -> None:
+        """Keep a reserve, and whatever would only lower a noise that is already negligible."""
+        session = self._session
+        excess = (inference.noise_ratio / session.precision.noise_ratio) ** 2 - 1
+        self._useful_units = max(excess * self._pooled_units, min_units)
+        if session.remaining_step_count == math.inf:
+            variances = inference.noise_errors**2 * self._spent_fraction
+            noise_fraction = float(np.mean(variances / (variances + inference.sampling_errors**2)))
+            fraction = min(_RESERVE_VARIANCE_FRACTION / noise_fraction, _MAX_RESERVE_FRACTION)
+            # A reserve could not measure a Hessian again that the whole budget barely resolves.
+            errors = inference.derivatives.negative_hessian.compute_relative_errors()
+            is_useful = errors.max() < TUNING.max_hessian_error / 2
+            self._reserve_units = is_useful * fraction * self._first_units
+
+    def _adjust_budget(
+        self, inference: Inference, precision: float, allocation: Allocation
+    ) -> bool:
+        """Plan for what precision still needs. Return False if the cap clearly cannot pay for it.
+
+        One round's measurement of the tail is noisy, so the lower of the last two needs counts.
+        """
+        session, earlier_need = self._session, self._needed_budget
+        self._needed_budget = compute_needed_budget(session, inference, precision, allocation)
+        if min(earlier_need, self._needed_budget) > UNAFFORDABLE_RATIO * session.cap_units:
+            return False
+        need = min(earlier_need or math.inf, self._needed_budget)
+        need = min(need, MAX_BUDGET_GROWTH * session.context.rho_units)
+        # A round needs some budget, however little the precision does.
+        floor = session.spent_units + (session.spent_units - self._first_spent_units) / 8
+        session.set_budget(max(need, floor / (1 - 2 * session.final_share), self._first_budget))
+        return True
+
+
+def compute_needed_budget(
+    session: FitSession, inference: Inference, precision: float, allocation: Allocation
+) -> float:
+    """Return the budget, with what is spent, at which rounds with allocation reach precision.
+
+    A parameter that the data cannot identify diverts every round to the Hessian. If most of that is
+    well resolved, the result is therefore at most a multiple of what the scores alone need.
+    """
+    missing_units = targets.compute_missing_units(session, inference, precision)
+    units = session.spent_units + missing_units / allocation.score
+    errors = inference.derivatives.negative_hessian.compute_relative_errors()
+    if 4 * np.median(errors) < TUNING.max_hessian_error < errors.max():
+        score_units = missing_units + targets.compute_score_units(session, inference)
+        units = min(units, _MAX_OVERHEAD_RATIO * score_units)
+    return units / (1 - session.final_share - compute_test_share(session))

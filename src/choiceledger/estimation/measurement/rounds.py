@@ -11,7 +11,11 @@ from choiceledger.estimation.budget.allocation import (
     allocate_first_round,
     allocate_round,
 )
-from choiceledger.estimation.budget.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
+from choiceledger.estimation.budget.schedule import (
+    LAST_MOVE_ATTEMPT_COUNT,
+    EstimationSchedule,
+)
+from choiceledger.estimation.budget.targets import TYPICAL_SCORE_FRACTION, compute_score_units
 from choiceledger.estimation.inference import log_likelihoods
 from choiceledger.estimation.inference.diagnostics import (
     UNCONVERGED,
@@ -48,7 +52,6 @@ from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.absence import (
     REPLICATE_BOUND_RATIO,
-    compute_outage_ratios,
 )
 from choiceledger.queries.blocks import Block, Release, add_fit_replicates, split_replicates
 from choiceledger.queries.intervals import replace_intervals
@@ -72,6 +75,7 @@ class Estimation:
         separation: the result of `find_separated_parameters`, once that has run.
         information_ratios: None if there was no test.
         changed_share: the session's, when the latest sequence of rounds began.
+        retry_count: how often the budget was raised only because the fit had not converged.
     """
 
     inference: Inference = field(init=False)
@@ -80,6 +84,7 @@ class Estimation:
     separation: tuple[Mask, Limits] | None = None
     information_ratios: FloatArray | None = None
     changed_share: float = 0.0
+    retry_count: int = 0
 
     @property
     def is_separated(self) -> Mask:
@@ -87,9 +92,9 @@ class Estimation:
 
 
 def estimate_optimum(
-    session: FitSession, scales: Scales, search: SearchResult
+    session: FitSession, scales: Scales, search: SearchResult, measurements: list[Measurement]
 ) -> Procedure[Estimation]:
-    """Alternate rounds of measurement with inference from all of them.
+    """Alternate rounds of measurement with inference from all of them. Append to measurements.
 
     If search has a precise Hessian, that serves until the rounds measure their own.
     """
@@ -100,34 +105,59 @@ def estimate_optimum(
     search = replace(search, basis=replace(search.basis, hessian_layer_count=layer_count))
     schedule = EstimationSchedule(session, search.is_regular)
     allocation = allocate_first_round(search.hessian, session.precision.hessian_error)
-    return (yield from _run_rounds(session, scales, Estimation(), search, schedule, allocation))
+    estimation = Estimation(measurements)
+    return (yield from _run_rounds(session, scales, estimation, search, schedule, allocation))
+
+
+def restore_estimation(
+    session: FitSession, scales: Scales, measurements: list[Measurement]
+) -> Estimation:
+    """Return the state after an earlier job's measurements, without the tests that it ran."""
+    session.is_searching = False
+    estimation = Estimation(measurements, changed_share=measurements[0].changed_share)
+    estimation.inference = _infer_optimum(session, scales, measurements)
+    estimation.estimate = convert_inference(
+        session, scales, estimation.inference, estimation.is_separated
+    )
+    return estimation
 
 
 def repeat_estimation(
     session: FitSession, scales: Scales, estimation: Estimation
 ) -> Procedure[Estimation]:
-    """Spend what is left on the population that remains after a change.
+    """Spend the rest of the budget on further rounds, after a change or with a higher budget.
 
-    If the earlier Hessians still serve, one round finds its optimum, and a second measures there.
-    A parameter that too few of its residents inform keeps its earlier, widened interval.
+    If the earlier Hessians still serve, one round finds the optimum, and a second measures there.
+    A parameter that too few of the remaining residents inform keeps its earlier, widened interval.
     """
     inference, estimate = estimation.inference, estimation.estimate
-    round_count, allocation = 2, Allocation()
+    has_changed = session.changed_share > inference.derivatives.changed_share
     if _should_discard_measurements(session, scales, estimation):
-        estimation.measurements = [
+        estimation.measurements[:] = [
             item
             for item in estimation.measurements
             if not is_hessian_outdated(scales, session.changed_share - item.hessian_changed_share)
         ]
-        round_count = _RESTART_ROUND_COUNT
-        allocation = allocate_first_round(None, session.precision.hessian_error)
+        allocation, has_changed = allocate_first_round(None, session.precision.hessian_error), True
+    elif session.target_precision or session.remaining_share > 1 / 3:
+        tolerance, noise_ratio = session.precision.hessian_error, inference.noise_ratio
+        allocation = allocate_round(scales, inference, tolerance, noise_ratio)
+    else:
+        allocation = Allocation()
+    round_count = _RESTART_ROUND_COUNT if allocation.hessian else 2
+    earlier_units = compute_score_units(session, inference) / TYPICAL_SCORE_FRACTION
+    earlier_units *= not has_changed
+    is_small = earlier_units > session.remaining_units
+    if is_small and estimate.converged and estimation.separation:
+        round_count = 1
     point = _choose_next_point(scales, inference, True, estimation.is_separated)
     point = _limit_nest_step(session, inference.derivatives.centre, point)
     start = SearchResult(point, inference.derivatives.basis)
-    schedule = EstimationSchedule(session, False, round_count)
+    schedule = EstimationSchedule(session, False, round_count, earlier_units)
     yield from _run_rounds(session, scales, estimation, start, schedule, allocation)
     is_refuted = estimation.is_separated.any() or not np.all(estimation.information_ratios)
-    if estimate.converged and not (estimation.estimate.converged or is_refuted or session.atlas):
+    is_lost = has_changed and estimate.converged and not estimation.estimate.converged
+    if is_lost and not (is_refuted or session.atlas):
         later, count = estimation.inference, session.context.resident_count
         share = later.derivatives.changed_share - inference.derivatives.changed_share
         estimate = widen_estimate(estimate, share, inference.active_fractions, count)
@@ -154,6 +184,7 @@ def _run_rounds(
         estimation.estimate = convert_inference(session, scales, inference, estimation.is_separated)
         session.standard_errors = estimation.estimate.standard_errors
         if _should_discard_measurements(session, scales, estimation):
+            session.claim_spare_share()
             return (yield from repeat_estimation(session, scales, estimation))
         if schedule.is_last_round:
             yield from _finish_estimation(session, scales, estimation)
@@ -200,33 +231,11 @@ def _should_discard_measurements(
     step_count = _RESTART_ROUND_COUNT * count_iterations(session, True) + LAST_MOVE_ATTEMPT_COUNT
     if not is_hessian_outdated(scales, share) or session.remaining_step_count < step_count:
         return False
-    hessian, budget = derivatives.negative_hessian, session.remaining_share - session.final_share
+    hessian, budget = derivatives.negative_hessian, session.spare_share - session.final_share
     error = float(np.median(hessian.compute_relative_errors()))
     # The share at which the Hessian has its present noise.
     cost = session.compute_share(1.0, hessian.unit_noise)
     return error**2 * cost < _MAX_RESTART_HESSIAN_ERROR**2 * TUNING.max_hessian_share * budget
-
-
-def is_repetition_useful(session: FitSession, estimation: Estimation) -> bool:
-    """Return whether `repeat_estimation` should narrow an error that a change has widened."""
-    inference = estimation.inference
-    if session.remaining_step_count < math.inf or estimation.information_ratios is None:
-        return False
-    count, fractions = session.context.resident_count, inference.active_fractions
-    late, whole = (
-        count * (compute_outage_ratios(session.changed_share - share, fractions)) ** 2
-        for share in (inference.derivatives.changed_share, estimation.changed_share)
-    )
-    sampling, noise = inference.sampling_errors**2, inference.noise_errors**2
-    variances = (sampling + noise) * (1 + whole)
-    if estimation.estimate.converged:
-        # The rounds since the departure may have removed most of that.
-        variances = np.minimum(variances, inference.standard_errors**2 * (1 + late))
-    # The matrices, the first round and the last move take about half of what is left.
-    repeated = sampling + 2 * noise * session.spent_share / max(session.remaining_share, 1e-12)
-    # A round since the departure is precise already, and lacks only a measurement at its optimum.
-    expected = np.minimum(repeated, (sampling + noise) * (1 + late))
-    return bool((variances > 2 * expected).any())
 
 
 def commit_estimate(
@@ -320,9 +329,15 @@ def _run_round(
                 measurement, search_hessian=transform_release(search_hessian, transform)
             )
         measurements.append(measurement)
-        inference = infer_optimum(scales, measurements, session.context, session.atlas)
+        inference = _infer_optimum(session, scales, measurements)
         point, blocks, draw_count = inference.point, [], MIN_DRAW_COUNT
     return inference
+
+
+def _infer_optimum(
+    session: FitSession, scales: Scales, measurements: list[Measurement]
+) -> Inference:
+    return infer_optimum(scales, measurements, session.context, session.atlas)
 
 
 def _choose_next_point(

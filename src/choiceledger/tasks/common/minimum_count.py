@@ -48,6 +48,7 @@ COUNT_STAGE = "count"
 
 # Of the remaining budget. Most filters keep far more than the minimum and pass the first count.
 _ATTEMPT_BUDGET_SHARES = (0.005, 0.1)
+_ATTEMPT_GROWTH = 8
 _MIN_PRESENT_SHARE = 0.9
 _COUNT_STATISTIC = msgspec.msgpack.encode({"type": "usable_resident_count/1"})
 
@@ -87,6 +88,11 @@ class MinimumCountPlanner:
         self._handler, self._context = handler, context
         self._planner = handler.create_planner(context)
         self._attempt_count = 0
+        # Below a cap, the counts begin as those of the expected cost, and grow to those of the cap.
+        first, last = _ATTEMPT_BUDGET_SHARES
+        fraction = min(handler.forecast_cost(context) / context.rho_units, 1)
+        count = math.ceil(-math.log(fraction, _ATTEMPT_GROWTH))
+        self._shares = [fraction * first, *last * np.geomspace(fraction, 1, count + 1)]
         self._passed_count: tuple[float, float] | None = None
         self._stop_reason = ""
 
@@ -96,7 +102,7 @@ class MinimumCountPlanner:
         plan = self._planner.propose_query(remaining_rho_units)
         if self._passed_count:
             return plan
-        rho_units = _ATTEMPT_BUDGET_SHARES[self._attempt_count] * remaining_rho_units
+        rho_units = self._shares[self._attempt_count] * remaining_rho_units
         return create_stationary_plan(plan.get_candidates()[0], _COUNT_STATISTIC, 1, rho_units)
 
     def propose_independent_queries(self) -> Iterable[QueryPlan]:
@@ -113,7 +119,7 @@ class MinimumCountPlanner:
     def _record_count(self, result: StepResult) -> None:
         self._attempt_count += 1
         count, noise = (float(result.sums[0]) + result.cohort_size) / 2, result.noise_stddev / 2
-        is_last_attempt = self._attempt_count == len(_ATTEMPT_BUDGET_SHARES)
+        is_last_attempt = self._attempt_count == len(self._shares)
         if self._handler.selects_residents:
             threshold = compute_count_threshold(noise, result.plan.rho_units)
             lower_limit = 2 * MINIMUM_RESIDENT_COUNT - threshold

@@ -5,6 +5,7 @@ import math
 import msgspec
 import numpy as np
 
+from choiceledger.estimation.budget.forecast import forecast_cost
 from choiceledger.estimation.measurement.resident_statistics import (
     FitVectorSource,
     ResidentStatistics,
@@ -48,7 +49,10 @@ class Fit(TaskHandler):
         if task.iteration_count:
             iteration_count = max(task.iteration_count - earlier_step_count, 1)
             task = msgspec.structs.replace(task, iteration_count=iteration_count)
-        return FitPlanner(task, context)
+        return FitPlanner(task, context, keeps_record=True)
+
+    def forecast_cost(self, context: JobContext) -> int:
+        return forecast_cost(self._task, context)
 
     def create_vector_source(
         self, diaries: Diaries, generator: np.random.Generator
@@ -70,6 +74,8 @@ class Fit(TaskHandler):
 def _validate_settings(task: FitTask) -> None:
     if task.iteration_count is not None and not 1 <= task.iteration_count <= MAX_ITERATION_COUNT:
         raise ModelError(f"iterations={task.iteration_count} is outside [1, {MAX_ITERATION_COUNT}]")
+    if task.precision and (task.iteration_count or task.proposer == "plain"):
+        raise ModelError("--iterations and the proposer 'plain' need --epsilon without --precision")
     for name, value in task.start_values.items():
         if not abs(value) < 1e30:
             raise ModelError(f"the start value {value} of {name!r} is not a finite number")

@@ -30,15 +30,15 @@ def create_plan(
     cohort: CohortForecast, parameter_count: int, rho_units: int, delta: float
 ) -> api.Plan:
     """Return the plan without its forecast of precision."""
-    consenting_count = _round_down(cohort.consenting_count)
-    cohort_size = _round_down(cohort.funded_count - cohort.unreachable_count)
+    consenting_count = round_down_count(cohort.consenting_count)
+    cohort_size = round_down_count(cohort.funded_count - cohort.unreachable_count)
     missing_column_count = _round_up(cohort.missing_column_count)
     unreachable_count = _round_up(cohort.unreachable_count)
     reserved_count = _round_up(cohort.reserved_count) if cohort.must_queue else 0
     warnings = []
     if missing_column_count:
         warnings.append(f"up to {describe_missing_columns(missing_column_count)}")
-    if 2 * _round_down(cohort.funded_count) < consenting_count:
+    if 2 * round_down_count(cohort.funded_count) < consenting_count:
         warnings.append(
             "about half or more of the consenting residents lack the allowance; a job that would "
             "refuse most of them needs --allow-refusals"
@@ -57,7 +57,7 @@ def create_plan(
         parameter_count,
         consenting_count,
         cohort_size,
-        consenting_count - _round_down(cohort.funded_count),
+        consenting_count - round_down_count(cohort.funded_count),
         can_run=cohort_size >= MINIMUM_COHORT_SIZE,
         warnings=tuple(warnings),
         rho=rho_units * RHO_UNIT,
@@ -66,6 +66,16 @@ def create_plan(
         unreachable_count=unreachable_count,
         reserved_count=reserved_count,
     )
+
+
+def add_fit_counts(plan: api.Plan, rho_units: int, quota_rho_units: int) -> api.Plan:
+    """Return plan with the number of jobs of rho_units that each allowance pays for."""
+    max_count, rho = max(quota_rho_units, 0) // rho_units, rho_units * RHO_UNIT
+    allowances = (
+        msgspec.structs.replace(item, fit_count=min(int(round(item.rho / rho, 6)), max_count))
+        for item in plan.remaining_allowances
+    )
+    return msgspec.structs.replace(plan, remaining_allowances=tuple(allowances))
 
 
 def add_forecast(
@@ -115,10 +125,10 @@ def _summarize_allowances(cohort: CohortForecast, delta: float) -> tuple[api.All
     remaining = np.sort(cohort.remaining_rho_units)[::-1]
     allowances = {}
     for percent in _ALLOWANCE_PERCENTS:
-        if rank := _round_down(_round_down(len(remaining)) * percent // 100):
+        if rank := round_down_count(round_down_count(len(remaining)) * percent // 100):
             epsilon = _round_allowance(int(remaining[rank - 1]), delta)
             rho_units = convert_epsilon_to_rho_units(epsilon, delta)
-            resident_count = _round_down(int(np.count_nonzero(remaining >= rho_units)))
+            resident_count = round_down_count(int(np.count_nonzero(remaining >= rho_units)))
             allowances[resident_count] = api.Allowance(
                 resident_count, epsilon, rho_units * RHO_UNIT
             )
@@ -133,9 +143,9 @@ def _round_allowance(rho_units: int, delta: float) -> float:
     return float(nearest if is_funded else context.next_minus(nearest))
 
 
-def _round_down(count: int) -> int:
+def round_down_count(count: int) -> int:
     return count - count % _COUNT_MULTIPLE
 
 
 def _round_up(count: int) -> int:
-    return -_round_down(-count)
+    return -round_down_count(-count)

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from choiceledger.api import jobs as api
 from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.records import ColumnDefinition
@@ -20,8 +19,6 @@ from choiceledger.operator.http.documents.job_documents import get_model_text, g
 from choiceledger.operator.http.documents.job_members import find_member_job, list_members
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call
-from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
-from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
 from choiceledger.queries import records
 from choiceledger.tasks.common.models import unpack_covariance
 from choiceledger.tasks.registry import decode_task
@@ -48,16 +45,6 @@ def get_readable_job(call: Call, job_id: str) -> Job:
     if shared_id and jobs.qualify_job_id(job_id, call.caller.name) not in jobs.summaries:
         return jobs.get_job(shared_id)
     return get_own_job(call, job_id)
-
-
-def compute_budget(request: api.Budget) -> int:
-    """Return the job's rho units. The cap is an epsilon of tens of millions."""
-    rho_units = convert_epsilon_to_rho_units(request.epsilon, request.delta)
-    if rho_units == 0:
-        raise HttpError(
-            HttpErrorCode.BAD_REQUEST, f"epsilon={request.epsilon:g} is too small for one query"
-        )
-    return min(rho_units, MAX_JOB_RHO_UNITS)
 
 
 def validate_label(field_name: str, text: str) -> str:

@@ -4,9 +4,9 @@ import msgspec
 
 from choiceledger.api.tabulations import TabulationPlan, TabulationPlanRequest
 from choiceledger.ledger.residents.consent import DataUse
+from choiceledger.operator.http.documents.job_budgets import compute_budget, set_precision
 from choiceledger.operator.http.documents.job_plans import create_plan
 from choiceledger.operator.http.documents.job_requests import (
-    compute_budget,
     create_task,
     parse_texts,
     validate_label,
@@ -19,11 +19,12 @@ from choiceledger.tasks.tabulate.handler import Tabulation
 
 async def plan_tabulation(call: Call) -> TabulationPlan:
     request = call.decode_body(TabulationPlanRequest)
-    rho_units = compute_budget(request)
+    budget = compute_budget(call, request)
+    rho_units = budget.rho_units
     call.service.state.jobs.require_minimum_charge(rho_units, request.delta)
     purpose = validate_label("purpose", request.purpose)
     task = create_task(call, request.task, await parse_texts(call, request.task))
-    _, tabulation, _ = await check_task(call, task)
+    _, tabulation, _ = await check_task(call, set_precision(task, budget))
     assert isinstance(tabulation, Tabulation)
     use = DataUse(purpose, call.caller.institution, tabulation.column_names, request.sample)
     cohort = call.service.forecast_cohort(use, rho_units)

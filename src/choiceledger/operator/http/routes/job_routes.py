@@ -11,9 +11,10 @@ from typing import Annotated
 import msgspec
 
 from choiceledger.api import jobs as api
-from choiceledger.api.protocol import ReadPosition
+from choiceledger.api.protocol import HttpErrorCode, ReadPosition
 from choiceledger.dictionary.errors import DictionaryError
 from choiceledger.dictionary.tasks import FittedModelTask, Task
+from choiceledger.estimation.budget.targets import forecast_typical_cost
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import (
     DEFAULT_OUTAGE_LIMIT_PERCENT,
@@ -29,9 +30,14 @@ from choiceledger.ledger.residents.consent import DataUse
 from choiceledger.model.errors import ModelError
 from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.documents import job_documents
-from choiceledger.operator.http.documents.job_plans import add_forecast, create_plan
-from choiceledger.operator.http.documents.job_requests import (
+from choiceledger.operator.http.documents.job_budgets import (
     compute_budget,
+    describe_insufficient_cap,
+    forecast_instalment,
+    set_precision,
+)
+from choiceledger.operator.http.documents.job_plans import add_fit_counts, add_forecast, create_plan
+from choiceledger.operator.http.documents.job_requests import (
     create_fit_task,
     create_task,
     get_own_job,
@@ -39,12 +45,15 @@ from choiceledger.operator.http.documents.job_requests import (
     parse_texts,
     validate_label,
 )
+from choiceledger.operator.http.documents.job_reuse import attach_record
 from choiceledger.operator.http.documents.tabulation_plans import plan_tabulation
+from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.limits.admission import RequestClass
 from choiceledger.operator.http.limits.submission_budgets import charge_entry
 from choiceledger.operator.http.routes.dictionary_routes import check_task
 from choiceledger.operator.http.routes.request_routes import find_effect_index, submit_request
 from choiceledger.operator.http.routing import Call, Route
+from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.queries.records import InlineTask, JobContext, StoredTask
 from choiceledger.tasks.common.minimum_count import can_confirm_cohort
 from choiceledger.tasks.predict.record import PredictionTask
@@ -70,22 +79,33 @@ class _StepQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 async def plan_job(call: Call) -> api.Plan:
     request = call.decode_body(api.PlanRequest)
-    rho_units = compute_budget(request)
-    call.service.state.jobs.require_minimum_charge(rho_units, request.delta)
+    budget, jobs = compute_budget(call, request), call.service.state.jobs
+    jobs.require_minimum_charge(budget.rho_units, request.delta)
     purpose = validate_label("purpose", request.purpose)
     if request.task is None:
         use = DataUse(purpose, call.caller.institution, (), request.sample)
-        return create_plan(
-            call.service.forecast_cohort(use, rho_units), 0, rho_units, request.delta
-        )
-    task, description, constraints = await check_task(call, create_fit_task(call, request.task))
-    assert isinstance(task, FitTask)
+        cohort = call.service.forecast_cohort(use, budget.rho_units)
+        return create_plan(cohort, 0, budget.rho_units, request.delta)
+    task, description, constraints = await check_task(
+        call, set_precision(create_fit_task(call, request.task), budget)
+    )
     use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
-    cohort = call.service.forecast_cohort(use, rho_units)
+    task, base_job_id = await attach_record(call, request.task, task, use, constraints)
+    assert isinstance(task, FitTask)
+    instalment = await forecast_instalment(call, task, use, budget, base_job_id)
+    cohort = call.service.forecast_cohort(use, min(instalment, budget.rho_units), base_job_id)
+    rho_units, warnings = instalment, [] if constraints else [job_documents.NO_DICTIONARY_WARNING]
+    if budget.precision:
+        rho_units = forecast_typical_cost(instalment, request.usable_percent)
+        warnings += filter(None, [describe_insufficient_cap(budget, instalment)])
     plan = create_plan(cohort, len(description.parameter_names), rho_units, request.delta)
-    if not constraints:
-        warnings = (*plan.warnings, job_documents.NO_DICTIONARY_WARNING)
-        plan = msgspec.structs.replace(plan, warnings=warnings)
+    quota, _ = jobs.quotas.compute_limits(call.caller.institution, jobs.active.values())
+    plan = msgspec.structs.replace(
+        add_fit_counts(plan, rho_units, quota), warnings=(*plan.warnings, *warnings)
+    )
+    if budget.precision:
+        epsilon = convert_rho_units_to_epsilon(rho_units, request.delta)
+        plan = msgspec.structs.replace(plan, epsilon=epsilon, cap_epsilon=budget.epsilon)
     context = JobContext(0, rho_units, plan.cohort_size, cohort.noise_inflation)
     return await run_in_background(
         lambda: add_forecast(plan, task, context, request.usable_percent), call.caller.name
@@ -118,7 +138,9 @@ async def _commit_submission(call: Call, entry: JobSubmitted) -> None:
 
 def _hash_request(request: api.JobRequest) -> bytes:
     fields = request.purpose, request.task, request.epsilon, request.delta, request.sample
-    return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
+    # A request without a precision keeps the hash that earlier releases stored.
+    precision = (request.precision,) if request.precision else ()
+    return hashlib.sha256(msgspec.msgpack.encode(fields + precision)).digest()
 
 
 def _is_repetition(call: Call, request: api.JobRequest) -> bool:
@@ -148,24 +170,27 @@ async def _is_same_task(call: Call, job: Job, task: Task) -> bool:
 
 
 async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitted:
-    rho_units = compute_budget(request)
+    budget, purpose = compute_budget(call, request), validate_label("purpose", request.purpose)
     task = create_task(call, request.task, await parse_texts(call, request.task))
-    task, description, constraints = await check_task(call, task)
+    task, description, constraints = await check_task(call, set_precision(task, budget))
+    use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
+    task, base_job_id = await attach_record(call, request.task, task, use, constraints)
+    instalment = await forecast_instalment(call, task, use, budget, base_job_id)
+    if reason := describe_insufficient_cap(budget, instalment):
+        raise HttpError(HttpErrorCode.BAD_REQUEST, reason)
+    rho_units = budget.rho_units
     jobs = call.service.state.jobs
     job_id = jobs.qualify_job_id(request.job_id, call.caller.name)
     earlier = jobs.summaries.get(job_id)
-    if earlier and (earlier.epsilon, earlier.delta) == (request.epsilon, request.delta):
+    if earlier and (earlier.epsilon, earlier.delta) == (budget.epsilon, request.delta):
         rho_units = earlier.rho_units  # The conversion may differ between machines.
-    job, purpose = jobs.find_job(job_id), validate_label("purpose", request.purpose)
+    job = jobs.find_job(job_id)
     stored_task: StoredTask | InlineTask
     if job and not job.submission.request_hash and await _is_same_task(call, job, task):
         stored_task = job.submission.task
     else:
         if isinstance(task, FittedModelTask):
             # Any fitted model may lack usable trips, since the ledger hides empty diaries.
-            use = DataUse(
-                purpose, call.caller.institution, description.column_names, request.sample
-            )
             cohort = call.service.forecast_cohort(use, rho_units)
             size = cohort.funded_count if request.queue else cohort.available_count
             if can_confirm_cohort(JobContext(0, rho_units, size, cohort.noise_inflation)):
@@ -182,7 +207,7 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
         task=stored_task,
         parameter_names=description.parameter_names,
         column_names=description.column_names,
-        epsilon=request.epsilon,
+        epsilon=budget.epsilon,
         delta=request.delta,
         rho_units=rho_units,
         seed=secrets.randbits(63),
@@ -195,6 +220,8 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
         outage_limits=_update_outage_limits(OutageLimits(limit_percent), request),
         allows_refusals=request.allow_refusals,
         request_hash=_hash_request(request),
+        instalment_rho_units=instalment if budget.precision else 0,
+        base_job_id=base_job_id,
     )
 
 
