@@ -37,4 +37,10 @@ their standard deviation, and honest constants have 0.55. So constants are exemp
 | 30%, or 2.5% of one trip's standard error | 0:20 | 2 of 20 | 20 of 20 | 20 of 20 |
 
 The rescaled host dominates the Hessian, so the estimate falls to a tenth and the nodes differ by far less than a unit that was measured on typical residents. A floor that
-follows the Hessian shrinks with it. Two false alarms in 20 were too many, so the tolerance became 40%. [The manual](../docs/degraded-machines.md#measurements) has the results on new seeds.
+follows the Hessian shrinks with it. Two false alarms in 20 were too many, so the tolerance became 40%.
+
+**What that missed.** An independent test fitted `km ** 2` on three nodes whose residents were assigned in turn, and 7 of 8 fits warned. Replicates are clipped at 1.5 times the
+typical score. Skewed scores then have a clipped mean that is not zero, and a mean that all nodes share passes for variance under random signs. The score's own layers measure that
+mean, and its square is now subtracted: 0 of 8 warn. The case `skewed` reproduces it with 3 trips a resident, but not with 20, which is why tuning never showed it.
+
+[The manual](../docs/degraded-machines.md#measurements) has the results on new seeds.

@@ -7,6 +7,7 @@ variance between residents. The cases add:
 
     constants   nothing
     varied      every slope differs between nodes, by --variation of its size
+    skewed      every host exports `time` only as exp(3 * time), which has heavy tails
     inverted    the host nearest to --wrong-share has exported `rain` as 1 - rain
     rescaled    that host has exported `cost` in tenths of its unit
 """
@@ -41,9 +42,8 @@ from choiceledger.simulation.synthetic.generating_model import (
     Term,
 )
 
-CASES = "constants", "varied", "inverted", "rescaled"
+CASES = "constants", "varied", "skewed", "inverted", "rescaled"
 SLOPES = {"b_time": -1.0, "b_cost": -0.5, "b_rain": -0.8, "b_null": 0.0}
-TRIP_COUNT = 20
 
 
 def draw_columns(generator, trip_counts):
@@ -65,13 +65,15 @@ def create_model(constant=0.4, **slopes):
     )
 
 
-def generate_node(generator, resident_count, case, is_wrong, variation):
-    variation *= case == "varied"
+def generate_node(generator, resident_count, case, is_wrong, options):
+    variation = options.variation * (case == "varied")
     slopes = {name: value * generator.normal(1, variation) for name, value in SLOPES.items()}
-    trip_counts = np.full(resident_count, TRIP_COUNT)
+    trip_counts = np.full(resident_count, options.trips)
     columns = create_model(generator.normal(0.4, 0.55), **slopes).simulate_trips(
         generator, trip_counts
     )
+    if case == "skewed":
+        columns["time"] = np.exp(3 * columns["time"])
     if is_wrong and case == "inverted":
         columns["rain"] = 1 - columns["rain"]
     if is_wrong and case == "rescaled":
@@ -113,13 +115,13 @@ def run_case(case, seed, options):
     sizes = np.rint(options.residents * weights / weights.sum()).astype(int)
     wrong_index = int(np.abs(sizes / options.residents - options.wrong_share).argmin())
     diaries = [
-        generate_node(generator, size, case, index == wrong_index, options.variation)
+        generate_node(generator, size, case, index == wrong_index, options)
         for index, size in enumerate(sizes)
     ]
     task = FitTask(create_model().format_model_text())
     nodes, model = ComparedNodes(task, diaries, seed), parse_model(task.model_text)
     result = run_job(task, nodes, options.epsilon, seed, offline_fraction=0)
-    flags = [find_disagreeing_parameters(model, [each], TRIP_COUNT) for each in nodes.last_sums]
+    flags = [find_disagreeing_parameters(model, [each], options.trips) for each in nodes.last_sums]
     names = [list(np.compress(each, model.parameter_names)) for each in flags]
     return replace(result, steps=[]), wrong_index, names
 
@@ -154,6 +156,7 @@ def create_parser():
     parser.add_argument("--seeds", default="0:40")
     parser.add_argument("--residents", type=int, default=10_000)
     parser.add_argument("--nodes", type=int, default=10)
+    parser.add_argument("--trips", type=int, default=20, help="of each resident")
     parser.add_argument("--epsilon", type=float, default=3.0)
     parser.add_argument("--wrong-share", type=float, default=0.12)
     parser.add_argument("--variation", type=float, default=0.25)

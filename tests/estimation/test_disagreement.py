@@ -43,3 +43,8 @@ def test_honest_differences_are_measured_without_an_alarm():
 )
 def test_small_consortium_exposes_no_sum_of_under_500_residents(resident_counts, expected):
     assert choose_min_replicate_count(np.array(resident_counts)) == expected
+
+
+def test_mean_that_clipping_leaves_on_every_node_is_no_disagreement():
+    outcomes = run_cases("skewed", 3, "--nodes", "3", "--trips", "3", "--epsilon", "20")
+    assert summarize_case("skewed", outcomes)["warning_count"] == 0

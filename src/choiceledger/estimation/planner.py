@@ -176,8 +176,9 @@ def _finish_fit(
         # Collinearity would leave most directions resolved.
         advice = diagnostics.advise_epsilon(session.context.rho_units, 1.0)
         estimate = diagnostics.create_failed_estimate(model, f"{_TOO_NOISY} ({advice})")
+    score = estimation.measurements[-1].releases["score"]
     estimate = report_disagreement(
-        estimate, model, scales, inference, session.context.resident_count
+        estimate, model, scales, inference, score, session.context.resident_count
     )
     late_share = session.changed_share - inference.derivatives.changed_share
     estimate = widen_estimate(

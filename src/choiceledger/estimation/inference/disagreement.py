@@ -15,6 +15,7 @@ from choiceledger.estimation.inference.estimate import Inference
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.model.expressions import iterate_column_names
 from choiceledger.model.structure import Model
+from choiceledger.queries.blocks import Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
@@ -66,9 +67,17 @@ def compute_tolerances(
 
 
 def report_disagreement(
-    estimate: Estimate, model: Model, scales: Scales, inference: Inference, resident_count: int
+    estimate: Estimate,
+    model: Model,
+    scales: Scales,
+    inference: Inference,
+    score: Release,
+    resident_count: int,
 ) -> Estimate:
-    """Add each parameter's standard deviation between nodes, beyond sampling, and any warning."""
+    """Add each parameter's standard deviation between nodes, beyond sampling, and any warning.
+
+    score is the release of the last measurement.
+    """
     replicates = inference.derivatives.node_absence.replicates
     if replicates is None or not estimate.converged:
         return estimate
@@ -80,6 +89,8 @@ def report_disagreement(
     resident_errors = np.sqrt(resident_count) * inference.sampling_errors
     sampling_variances = replicates.sampling_fraction * resident_errors**2
     chance_variances = noise**2 * np.square(transform).sum(axis=1) + sampling_variances
+    # Replicates are clipped tightly, so skewed scores leave all nodes the same mean.
+    chance_variances += np.square(transform @ _compute_clipped_mean(score, replicates.knots[-1]))
     deviations = np.sqrt(np.maximum(mean_squares - chance_variances, 0))
     variance_noise = np.maximum(mean_squares, chance_variances) * np.sqrt(2 / len(values))
     deviation_noise = np.sqrt(deviations**2 + variance_noise) - deviations
@@ -108,6 +119,12 @@ def report_disagreement(
         warnings += (_WARNING.format(names, columns),)
     statistics = estimate.statistics | statistics
     return msgspec.structs.replace(estimate, statistics=statistics, warnings=warnings)
+
+
+def _compute_clipped_mean(release: Release, bound: float) -> FloatArray:
+    """Interpolate between the means that are clipped at the release's knots."""
+    means = release.layers.cumsum(axis=0).T
+    return np.array([np.interp(bound, release.knots, each) for each in means])
 
 
 def describe_parameters(model: Model, is_selected: Mask) -> tuple[str, str]:

@@ -80,7 +80,7 @@ class PlannerCache:
     def handle_result(self, result: PlanResult) -> None:
         self._worker.record_result(result)
         self._store_result(result)
-        if result.key == self._sent_key:
+        if self._sent_key and result.key == self._sent_key:
             self._queue.record_duration(result.key.job_id, self._ledger.now_ms - self._sent_ms)
             self._sent_key = None
             self._send_next_request()
