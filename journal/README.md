@@ -25,10 +25,12 @@ Each entry records a design decision, the options and their measurements. Figure
 | [late-changes](late-changes.md) | A reserve pays for new measurements when residents leave or diaries change near a fit's end |
 | [clipped-mean](clipped-mean.md) | One estimator of a clipped mean replaced the Kalman filter and five widening factors |
 | [underfunded-fits](underfunded-fits.md) | When a fit stops early, one-sided intervals, and the range that `plan` forecasts |
-| [joint-hessian-release](joint-hessian-release.md) | One query for a whole Hessian gained no accuracy, so tiles stay separate |
+| [joint-hessian-release](joint-hessian-release.md) | A move, its score and its whole Hessian are one query, whose candidates nodes derive |
+| [newton-search](newton-search.md) | A Hessian with every move halves the rounds of a search, for a third of its budget |
+| [nest-coordinates](nest-coordinates.md) | Clipping hid the curvature along a nest's ridge. With curved axes, London's nest converges in 9 of 10 fits |
 | [nonlinear-charts](nonlinear-charts.md) | Charts on synthetic reference trips replaced a transform for each formula. Terms with two inner parameters converge; a negative power of a distance lost |
 | [weak-nonlinear-terms](weak-nonlinear-terms.md) | That power needed reference trips with tails, short axes and a finer search, not correlated columns. A term too weak to chart keeps one shape |
-| [undetermined-nests](undetermined-nests.md) | An undetermined nest parameter gets its range, and the other intervals allow for it. London's nest at epsilon 1.5 still rarely converges |
+| [undetermined-nests](undetermined-nests.md) | An undetermined nest parameter gets its range, and the other intervals allow for it |
 | [analysis-estimands](analysis-estimands.md) | Each table has one cap, chosen before its last query, and its intervals cover the winsorized values |
 | [calibration-nearest-model](calibration-nearest-model.md) | A damped Newton step returns the nearest model and its gap, in place of proving that a target is reachable |
 | [restricted-criteria](restricted-criteria.md) | A restricted model's AIC and BIC come from the fit's Hessian, with intervals. The Wald statistic had the wrong sign a quarter of the time |

@@ -1,4 +1,6 @@
-# A Hessian's tiles stay separate queries
+# One query for a move, its score and its Hessian
+
+## First attempt: no gain in accuracy
 
 In the prototype (`benchmarks/huber_estimator`), one jointly clipped release of all of a Hessian's tiles cut the error from 2.58 to 2.32, and raised convergence from 91% to 96%.
 So the product was expected to gain as much.
@@ -16,6 +18,18 @@ finite differences, so it measures that gain without a change of the ledger.
 There is no gain. The likely reason is that the product's tiles already avoid the prototype's loss. A tile's knots and cost are scaled to its part of the norm, so all tiles together have the noise of one release.
 The axes are rotated at random, so each tile sees about the same part of a resident. And the radial code does not cut a resident off at a knot.
 
-One query would save ledger entries: 17 per Hessian with 40 parameters. But those queries are already in flight together, and one of 1,088 candidates would take 17 times as long, so revocations, stragglers
-and a failover would each cost more. It also needs a new ledger rule and another packing of the candidates. It was not built, and its wall time was not measured.
-Build it if a trace of a large fit shows that commits, and not the nodes, set the time of a Hessian.
+## Why it was built after all
+
+[A trace](where-the-time-goes.md) showed that 17 tiles took 16 s for 0.4 s of real work: each was calibrated, padded and sealed. And the tiles had to wait for the move's result, because
+candidate 0 of a query is the incumbent. So a measurement took two rounds, and the search avoided Hessians.
+
+A query now has an `iteration_count`. Its iterations share the incumbent, the cohort, the seal and the clip, and each has 63 further candidates. They also share their probes along the axes, so 40 parameters take
+14 iterations, not 1 + 17. The score comes from the same probes, with its second-order error removed. The random rotation, and the code that divided blocks among tiles and merged them, are gone.
+
+| Who knows the 883 candidates | Bytes for 40 parameters | Decision |
+|---|---|---|
+| The ledger lists them all | 141,000, before packing | No: 0.6 s on a 2 Mbit/s link, and in every entry |
+| The ledger lists the first iteration, and nodes add its steps | 10,240, as for any query | Chosen |
+| Straight sums in the reported parameters, with every curved coordinate as a correction | The same | Only for nests. Near a standard deviation of 0, and in a chart, the correction is many times the Hessian, and so is its truncation error (on paper) |
+
+A chart's probes are no sums, so their members' columns are listed in the statistic: 3.3 KB for each member of a model of 40 parameters.

@@ -24,5 +24,5 @@ smallest eigenvalues. The estimates are not at fault: the withheld standard erro
 
 The last option replaces `partial_results.py`, which kept only parameters that no ridge could involve. Such a fit is not `converged`.
 
-The aim of 9 converged fits in 10 is not met: 6 of 58 converge. One of those six had a parameter 5.3 standard errors from the `pooled`
+[A later entry](nest-coordinates.md) found the cause. At this point, the aim of 9 converged fits in 10 is not met: 6 of 58 converge. One of those six had a parameter 5.3 standard errors from the `pooled`
 estimate. A fit does not stop early either, because the norms that it measures within a tenth of its budget do not predict the outcome.

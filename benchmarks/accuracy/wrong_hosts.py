@@ -121,7 +121,7 @@ def run_case(case, seed, options):
     task = FitTask(create_model().format_model_text())
     nodes, model = ComparedNodes(task, diaries, seed), parse_model(task.model_text)
     result = run_job(task, nodes, options.epsilon, seed, offline_fraction=0)
-    flags = [find_disagreeing_parameters(model, [each], options.trips) for each in nodes.last_sums]
+    flags = [find_disagreeing_parameters(model, each, options.trips) for each in nodes.last_sums]
     names = [list(np.compress(each, model.parameter_names)) for each in flags]
     return replace(result, steps=[]), wrong_index, names
 

@@ -5,7 +5,6 @@ import re
 
 import numpy as np
 
-from choiceledger.estimation.measurement.stencils import create_stencils
 from choiceledger.likelihood import create_likelihood, uses_tuned_kernel
 from choiceledger.model.specification import parse_model
 
@@ -89,17 +88,21 @@ class Consortium:
         return mean[:-1], 1 - mean[-1] / (bound * SLACK_AMPLITUDE)
 
     def release_matrix(self, matrices, bound, share, is_tiled=True):
-        """As release_mean, for symmetric matrices. Each of the product's tiles is its own query."""
+        """As release_mean, for symmetric matrices. With is_tiled, each tile is its own query."""
         size = matrices.shape[1]
-        tiles = create_stencils("second_differences" if is_tiled else "first_differences", size, 62)
+        pairs = np.array(np.tril_indices(size))
+        pairs = pairs[:, np.lexsort([pairs[1], pairs[0] // 7])]
+        # An iteration holds 7 + 7 axes and their 49 sums.
+        tile_count = math.ceil(pairs.shape[1] / 49) if is_tiled else 1
+        tiles = np.array_split(pairs, tile_count, axis=1)
         mean, tail_masses = np.zeros((size, size)), []
-        for tile in tiles:
-            rows, columns = tile.axes[tile.pairs]
+        for rows, columns in tiles:
+            weights = np.where(rows == columns, 1, math.sqrt(2))
             entries, tail_mass = self.release_mean(
-                matrices[:, rows, columns] * tile.entry_weights,
+                matrices[:, rows, columns] * weights,
                 bound / math.sqrt(len(tiles)),
                 share / len(tiles),
             )
-            mean[rows, columns] += entries / (tile.entry_weights * tile.repeat_counts)
+            mean[rows, columns] += entries / weights
             tail_masses.append(tail_mass)
         return mean + np.tril(mean, -1).T, np.mean(tail_masses)

@@ -9,6 +9,7 @@ from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.populations import CASES
 from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
@@ -257,9 +258,10 @@ def test_hopeless_budget_is_forecast_and_reported():
 
 def test_forecast_predicts_the_standard_errors():
     diaries = generate_binary_diaries()
-    result = run_job(LOGIT_TASK, diaries, 1.0, 0)
-    forecast = forecast_precision(LOGIT_TASK, result.context)
-    ratio = np.mean(result.standard_errors / fit_pooled_logit(diaries).standard_errors)
+    results = [run_job(LOGIT_TASK, diaries, 1.0, seed) for seed in range(9)]
+    forecast = forecast_precision(LOGIT_TASK, results[0].context)
+    errors = np.median([item.standard_errors for item in results], axis=0)
+    ratio = np.mean(errors / fit_pooled_logit(diaries).standard_errors)
     assert forecast.standard_error_ratio == pytest.approx(ratio, rel=0.2)
     assert forecast.warnings == ()
 
@@ -309,7 +311,8 @@ def test_warm_start_matches_parameters_by_name():
     assert first_move == pytest.approx([*earlier.parameters, 0])
     assert warm.estimate.converged
     warm_count, cold_count = (
-        sum(item.plan.is_search for item in job.steps) for job in (warm, cold)
+        sum(x.plan.is_search and bool(decode_statistic(x.plan.statistic).probes) for x in job.steps)
+        for job in (warm, cold)
     )
     assert warm_count < cold_count
     assert np.abs((warm.parameters - cold.parameters) / cold.standard_errors).max() < 1.5

@@ -1,21 +1,26 @@
 """The default fit needs only log-likelihoods, and moves only by the Metropolis rule."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy import optimize, special
 
 from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.populations import CASES
+from choiceledger.estimation.measurement.candidates import derive_candidates, replace_candidates
 from choiceledger.estimation.measurement.measurements import measure_move
 from choiceledger.estimation.measurement.resident_statistics import (
     FitVectorSource,
     ResidentStatistics,
 )
-from choiceledger.estimation.measurement.stencils import create_stencils
+from choiceledger.estimation.measurement.stencils import create_stencil
 from choiceledger.estimation.search import optimizer
 from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood.interface import LogLikelihoods
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.queries.records import CANDIDATE_COUNT
+from choiceledger.simulation.synthetic.populations import generate_population
 from choiceledger.tasks.fit import handler as fitting
 from tests.estimation.binary_logits import (
     LOGIT_TASK,
@@ -69,6 +74,20 @@ def test_probit_is_fitted_from_its_log_likelihood_alone(probit_job):
 def test_every_iteration_has_64_distinct_candidates(probit_job):
     for step in probit_job.steps:
         assert len(np.unique(step.plan.get_candidates(), axis=0)) == CANDIDATE_COUNT
+
+
+def test_iterations_of_a_joint_query_share_only_the_incumbent():
+    spec = replace(CASES["town"], resident_count=1500, node_count=1, trip_count=15_000)
+    steps = run_job(FitTask(spec.model_text, 8), generate_population(spec, 0)[1], 8.0, 0).steps
+    plans = [step.plan for step in steps if step.plan.iteration_count > 1]
+    assert len(plans) > 3
+    for plan in plans:
+        candidates = derive_candidates(plan)
+        assert len(candidates) == 1 + (CANDIDATE_COUNT - 1) * plan.iteration_count
+        assert len(np.unique(candidates, axis=0)) == len(candidates)
+        assert (candidates[:CANDIDATE_COUNT] == plan.get_candidates()[:CANDIDATE_COUNT]).all()
+        bent = candidates + np.eye(plan.parameter_count)[0] * candidates**2
+        assert derive_candidates(replace_candidates(plan, bent)) == pytest.approx(bent, 1e-6)
 
 
 def test_every_candidate_affects_a_released_word(probit_job):
@@ -139,15 +158,16 @@ def test_rho_squared_includes_residents_whose_only_trip_is_badly_predicted():
     assert noises.max() < 0.1
 
 
-@pytest.mark.parametrize("probe_count", [62, 63])
-@pytest.mark.parametrize("size", [1, 2, 9, 10, 18, 40, 63])
-def test_second_differences_recover_a_quadratic(size, probe_count):
+@pytest.mark.parametrize("centre_index", [0, 1])
+@pytest.mark.parametrize("size", [1, 2, 9, 10, 18, 40, 63, 128])
+def test_second_differences_recover_a_quadratic(size, centre_index):
     generator = np.random.default_rng(size)
     gradient, root = generator.normal(size=size), generator.normal(size=(size, size))
-    matrix, entries = root + root.T, np.full(size * (size + 1) // 2, np.nan)
-    for stencil in create_stencils("second_differences", size, probe_count):
-        offsets = stencil.offsets @ np.eye(size)[stencil.axes]
-        assert len(np.unique(offsets, axis=0)) == probe_count
-        gains = offsets @ gradient - np.vecdot(offsets @ matrix, offsets) / 2
-        entries[stencil.entry_indices] = gains @ stencil.second_difference_weights
+    matrix, stencil = root + root.T, create_stencil("second_differences", size, centre_index)
+    offsets = stencil.offsets
+    assert len(np.unique(offsets, axis=0)) == len(offsets) and offsets.any(axis=1).all()
+    assert (centre_index + len(offsets)) % (CANDIDATE_COUNT - 1) == 0
+    gains = offsets @ gradient - np.vecdot(offsets @ matrix, offsets) / 2
+    [entries] = stencil.compute_second_differences(gains[None])
     assert entries == pytest.approx(matrix[np.tril_indices(size)])
+    assert gains @ stencil.first_difference_weights == pytest.approx(gradient)

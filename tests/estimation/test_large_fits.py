@@ -4,15 +4,12 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
-from benchmarks.cases.populations import CASES
 from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.search import optimizer
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.queries.records import JobContext
 from choiceledger.tasks.registry import forecast_precision
 
 DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20
@@ -55,9 +52,9 @@ def has_block(step, name):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_search_steers_by_outer_products_and_supplies_the_hessian(seed):
+def test_search_supplies_the_hessian_in_few_queries(seed):
     steps = run_large_fit(1.0, seed)
-    assert any(has_block(step, "score_outer_product") for step in steps if step.plan.is_search)
+    assert sum(has_block(step, "hessian") for step in steps) <= 5
     assert all(step.plan.is_search for step in steps if has_block(step, "hessian"))
     last_move_index = [has_block(step, "log_likelihoods") for step in steps].index(True)
     assert sum(not step.plan.is_search for step in steps[:last_move_index]) == 2
@@ -81,12 +78,11 @@ def test_budget_is_left_unspent_once_the_noise_is_negligible():
     assert steps[-1].remaining_rho_units > sum(step.plan.rho_units for step in steps)
 
 
-def test_approach_ends_although_its_moves_never_shorten(monkeypatch):
+def test_search_ends_although_its_moves_never_shorten(monkeypatch):
     answers = iter([False] * 100)
     monkeypatch.setattr(optimizer, "_is_short", lambda *_: next(answers, True))
-    monkeypatch.setattr(optimizer, "_MAX_SEARCH_SHARE", 0.01)
     steps = run_large_fit(1.0, 0, epsilon=100.0)
-    assert [has_block(step, "hessian") for step in steps].index(True) < 30
+    assert sum(step.plan.is_search for step in steps) < 30
 
 
 def test_plan_forecasts_the_iterations_of_a_large_fit():
@@ -94,12 +90,3 @@ def test_plan_forecasts_the_iterations_of_a_large_fit():
     forecast = forecast_precision(task, result.context)
     assert len(result.steps) / 2 < forecast.iteration_count < 2 * len(result.steps)
     assert "with under 20 trips a resident" in forecast.precision_note
-
-
-def test_plan_forecasts_the_iterations_of_a_fit_that_cannot_afford_outer_products():
-    """A fit of this case, which is too slow for a test, took 880 steps (docs/estimation.md)."""
-    case = CASES["wide"]
-    rho_units = convert_epsilon_to_rho_units(case.epsilon, DEFAULT_DELTA)
-    context = JobContext(0, rho_units, case.resident_count, 1.3)
-    forecast = forecast_precision(FitTask(case.model.format_model_text()), context)
-    assert forecast.iteration_count == pytest.approx(880, rel=0.25)

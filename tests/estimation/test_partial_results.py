@@ -133,6 +133,6 @@ def test_intervals_beside_an_undetermined_nest_hold_for_its_whole_range(monkeypa
     assert result.estimate.intervals[-1] == pytest.approx((MIN_NEST_PARAMETER, 1))
     ratios = result.standard_errors / converged_result.standard_errors
     # b_cost is proportional to theta, and b_age is outside the nest.
-    assert ratios[result.parameter_names.index("b_cost")] > 3
-    assert ratios[result.parameter_names.index("b_age")] < 2
+    inside, outside = (ratios[result.parameter_names.index(x)] for x in ("b_cost", "b_age"))
+    assert inside > 5 and outside < inside / 2
     assert_no_wrong_parameter(result, expected)

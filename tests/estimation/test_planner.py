@@ -125,16 +125,14 @@ def test_vectors_need_no_further_clipping(job, diaries):
 
 def test_outer_products_and_hessians_agree_for_a_correct_model(job, diaries):
     """The information identity checks the two matrices against each other."""
-    steps = [item for item in job.steps if not item.plan.is_search][:2]
+    steps = 2 * [next(item for item in job.steps if not item.plan.is_search)]
     nodes, diagonals = InProcessNodes(TASK, [diaries], 0), []
     for step, name in zip(steps, ("score_outer_product", "hessian"), strict=True):
         sums = nodes.sum_vectors(step.plan, np.arange(step.cohort_size)) / QUANTIZED_NORM
         blocks = decode_statistic(step.plan.statistic).blocks
         release = decode_blocks(blocks, replace(step, sums=sums))[name]
         entries = release.sum_layers()[0]
-        diagonals.append(
-            entries[np.equal(*decode_statistic(step.plan.statistic).probes.stencil.pairs)]
-        )
+        diagonals.append(entries[np.equal(*np.tril_indices(len(job.parameters)))])
     scales = decode_statistic(steps[0].plan.statistic).score_scales
     assert np.mean(diagonals[0] * np.square(scales)) == pytest.approx(diagonals[1].mean(), abs=0.2)
 

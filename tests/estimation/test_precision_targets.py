@@ -107,7 +107,7 @@ def test_extension_of_a_precise_fit_is_nearly_free():
 
 
 def test_extension_completes_a_fit_whose_iterations_ran_out():
-    task = FitTask(LOGIT_TASK.model_text, iteration_count=6)
+    task = FitTask(LOGIT_TASK.model_text, iteration_count=4)
     base = run_job(task, generate_binary_diaries(), 2.0, 0)
     assert not base.estimate.converged and base.estimate.record
     result = extend_fit(base, None, epsilon=0.5)

@@ -627,8 +627,11 @@ class Replay:
         )
         plan = opened.plan
         candidate_count = len(plan["candidates"]) // (4 * plan["parameter_count"] or 1)
+        # A query lists whole iterations, which share candidate 0. Nodes derive any others.
+        listed_count, remainder = divmod(candidate_count - 1, _CANDIDATE_COUNT - 1)
+        is_whole = not remainder and 1 <= listed_count <= plan.get("iteration_count", 1)
         self._require(
-            job.entry.payload.task[0] != "fit" or candidate_count == _CANDIDATE_COUNT,
+            job.entry.payload.task[0] != "fit" or is_whole,
             "P2.candidates",
             f"step {opened.step} of a fit has {candidate_count=}",
         )

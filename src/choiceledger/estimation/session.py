@@ -15,14 +15,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.estimation.budget.precision import Precision, choose_precision
-from choiceledger.estimation.measurement.statistics import FitStatistic, decode_statistic
-from choiceledger.estimation.measurement.stencils import StencilKind
+from choiceledger.estimation.measurement.candidates import derive_candidates, replace_candidates
+from choiceledger.estimation.measurement.statistics import (
+    FitStatistic,
+    decode_statistic,
+    encode_statistic,
+)
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import JobContext, Move, QueryPlan, StepResult
+from choiceledger.queries.records import (
+    JobContext,
+    Move,
+    QueryPlan,
+    StepResult,
+    count_candidates,
+    count_filled_iterations,
+)
 
 if TYPE_CHECKING:
     from choiceledger.estimation.inference.estimate import Inference
@@ -146,14 +157,6 @@ class FitSession:
         return 1 - self.remaining_share
 
     @property
-    def score_stencil_kind(self) -> StencilKind:
-        return "derivatives" if self.has_derivatives else "first_differences"
-
-    @property
-    def hessian_stencil_kind(self) -> StencilKind:
-        return "derivatives" if self.has_derivatives else "second_differences"
-
-    @property
     def unit_noise(self) -> float:
         """The noise in a mean of vectors with a clip norm of 1, if it had the whole budget."""
         return self._sum_noise / math.sqrt(self.context.rho_units) / self.cohort_size
@@ -180,15 +183,21 @@ class FitSession:
         """The costs of statistic's blocks are shares. candidates begin with the incumbent."""
         statistic = msgspec.structs.replace(statistic, mean_weight=self.mean_weight)
         share = sum(block.cost for block in statistic.blocks)
+        rows = np.array(candidates, "<f4")
+        count, probes = len(rows), statistic.probes
+        listed_count = count
+        if probes and probes.kind == "second_differences":
+            listed_count = count_candidates(count_filled_iterations(2 + probes.size))
         return QueryPlan(
-            candidates=np.array(candidates, "<f4").tobytes(),
+            candidates=rows[:listed_count].tobytes(),
             parameter_count=len(self.incumbent),
             moves=moves,
             temperature=float(temperature),
-            statistic=msgspec.msgpack.encode(statistic, enc_hook=lambda value: value.item()),
+            statistic=encode_statistic(statistic),
             word_count=count_words(statistic.blocks),
             clip_norm=1.0,
             is_search=self.is_searching,
+            iteration_count=count_filled_iterations(count),
             rho_units=max(1, int(share * self.context.rho_units)),
         )
 
@@ -235,12 +244,13 @@ class FitSession:
         """Run a procedure of inner, which has only the parameters that is_free flags."""
 
         def expand_plan(plan: QueryPlan) -> QueryPlan:
-            candidates = np.tile(held_values.astype("<f4"), (len(plan.get_candidates()), 1))
-            candidates[:, is_free] = plan.get_candidates()
-            candidates[0] = self.incumbent
-            return msgspec.structs.replace(
-                plan, candidates=candidates.tobytes(), parameter_count=len(is_free)
-            )
+            points, statistic = derive_candidates(plan), decode_statistic(plan.statistic)
+            candidates = np.tile(held_values, (len(points), 1))
+            candidates[:, is_free], candidates[0] = points, self.incumbent
+            indices = np.flatnonzero(is_free)[list(statistic.coordinates.indices)]
+            coordinates = replace(statistic.coordinates, indices=tuple(indices.tolist()))
+            statistic = msgspec.structs.replace(statistic, coordinates=coordinates)
+            return replace_candidates(plan, candidates, statistic)
 
         return self.run_converted(procedure, inner, expand_plan, lambda values: values[is_free])
 

@@ -22,10 +22,23 @@ class Tuning:
     # With fewer trips a resident, a lognormal's sigma starts higher in inverse proportion.
     skewed_trip_count: float = 10.0
 
-    # Search rounds: the cost of the score, and the most for the score or the Hessian.
+    # The usual cost of a minor query, and the most for one.
     min_round_share: float = 0.005
     max_round_share: float = 0.02
-    round_share_growth: float = 1.25
+    # The most for a search, and for the score or the Hessian of a move (journal/newton-search.md).
+    max_search_share: float = 0.25
+    max_move_share: float = 0.015
+    # The cost of a Hessian after a short move, over that of one that only steers.
+    last_hessian_ratio: float = 32.0
+    # The least curvature of a new axis and of a move, over the Hessian's noise.
+    basis_floor: float = 0.5
+    step_floor: float = 0.7
+    # The first knot of the search's Hessians, over the estimation's.
+    search_knot_ratio: float = 0.7
+    # The prior of a move, as in `shrink_gradient`, and its most in a logarithmic coordinate.
+    search_unit_count: float = 0.5
+    min_signal_ratio: float = 3.0
+    max_log_change: float = 1.0
     # The root mean square eigenvalue of the noise in the first layer of the whitened Hessian.
     search_hessian_error: float = 0.2
     # The most that the most extreme detected resident may lose by a step, per trip, to first order.
@@ -34,17 +47,13 @@ class Tuning:
     min_holder_ratio: float = 15.0
     # The search ends below this condition number (before noise) and root mean square whitened step.
     max_condition_number: float = 2.0
-    search_tolerance: float = 0.2
+    search_tolerance: float = 0.1
 
-    # The moves between two Hessians: their most, and their gradient's noise over their length.
-    max_round_move_count: int = 5
-    move_noise_ratio: float = 0.15
-    # The most rounds that steer by outer products, and the earlier moves that correct each matrix.
-    max_product_round_count: int = 20
-    remembered_move_count: int = 3
+    # The noise of the gradient after a move, over that move's length.
+    move_noise_ratio: float = 0.05
     # Of all the iterations that are requested beyond what the fit needs.
     spare_share: float = 0.05
-    # The chance that noise passes for a gradient, or for a move's loss.
+    # The chance that noise passes for a move's loss.
     drift_level: float = 0.01
     # The most for the gain of a move, and the temperature over that gain's standard deviation.
     move_test_share: float = 0.0005
@@ -84,7 +93,7 @@ class Tuning:
     # The convergence test: the Hessian's relative error, and a parameter's standard error given
     # the others, in its units.
     max_hessian_error: float = 0.4
-    max_conditional_error: float = 0.6
+    max_conditional_error: float = 1.0
     # A parameter with a higher correlation with an undetermined one is undetermined too.
     max_undetermined_correlation: float = 0.4
     # A parameter that moves by more units during the estimation is tested for separation.

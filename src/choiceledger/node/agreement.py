@@ -7,7 +7,7 @@ follows from the query alone, and every fit logs exactly one line. Nothing here 
 
 import logging
 from collections.abc import Container
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
@@ -47,31 +47,30 @@ class NodeSum(NamedTuple):
 
 @dataclass
 class _Fit:
-    """sums holds the latest one of each part of the axes, by the index of its stencil."""
+    """node_sum is the latest."""
 
     job_payload: bytes
     mean_trip_count: float
-    sums: dict[int, NodeSum] = field(default_factory=dict)
+    node_sum: NodeSum
     has_estimate: bool = False
 
 
 def find_disagreeing_parameters(
-    model: Model, sums: list[NodeSum], mean_trip_count: float
+    model: Model, node_sum: NodeSum, mean_trip_count: float
 ) -> NDArray[np.bool_]:
     """Return whether each parameter's optimum on this node is implausibly far from the centre.
 
     The negative Hessian along the probes' axes is near the identity, so the step to that optimum is
-    the mean score. sums[0] gives the centre.
+    the mean score.
     """
-    loadings, scores = zip(*map(_decode_scores, sums), strict=True)
-    transform, first = np.hstack(loadings), sums[0]
+    transform, scores = _decode_scores(node_sum)
     deviations = np.linalg.norm(transform, axis=1)
-    probes = decode_statistic(first.plan.statistic).probes
+    probes = decode_statistic(node_sum.plan.statistic).probes
     assert probes is not None
-    centre = first.plan.get_candidates()[probes.centre_index].astype(np.float64)
+    centre = node_sum.plan.get_candidates()[probes.centre_index].astype(np.float64)
     limits = _TOLERANCE_COUNT * compute_tolerances(model, centre, deviations, mean_trip_count)
-    limits += _STANDARD_ERROR_COUNT * deviations / np.sqrt(first.resident_count)
-    is_far: NDArray[np.bool_] = np.abs(transform @ np.concatenate(scores)) > limits
+    limits += _STANDARD_ERROR_COUNT * deviations / np.sqrt(node_sum.resident_count)
+    is_far: NDArray[np.bool_] = np.abs(transform @ scores) > limits
     return is_far
 
 
@@ -99,9 +98,10 @@ class AgreementMonitor:
             return
         statistic = _find_score_statistic(plan)
         if statistic and statistic.probes:
-            new_fit = _Fit(task.job_payload, diaries.trip_count / diaries.resident_count)
+            node_sum = NodeSum(plan, words, len(task.rows))
+            new_fit = _Fit(task.job_payload, diaries.trip_count / diaries.resident_count, node_sum)
             fit = self._fits.setdefault(task.entry.job_id, new_fit)
-            fit.sums[statistic.probes.stencil_index] = NodeSum(plan, words, len(task.rows))
+            fit.node_sum = node_sum
             # Only the query that proposes the estimate measures the log-likelihood.
             fit.has_estimate |= any("log_likelihoods" in each.name for each in statistic.blocks)
 
@@ -113,11 +113,8 @@ class AgreementMonitor:
             task = decode_task(submission.task)
             if not (fit.has_estimate and isinstance(task, FitTask)):
                 continue
-            model, sums = (
-                parse_model(task.model_text),
-                [each for _, each in sorted(fit.sums.items())],
-            )
-            is_far = find_disagreeing_parameters(model, sums, fit.mean_trip_count)
+            model = parse_model(task.model_text)
+            is_far = find_disagreeing_parameters(model, fit.node_sum, fit.mean_trip_count)
             names, columns = describe_parameters(model, is_far)
             text = "This node's diaries agree with the estimate of job %r"
             if names:

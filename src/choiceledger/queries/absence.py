@@ -69,8 +69,6 @@ class Replicates:
     Attributes:
         layers: shape (layer_count, REPLICATE_COUNT, size).
         noise: per layer, the standard deviation of the noise in each value.
-        part_count: the number of queries among which the values were divided. Each has its own
-            signs, which hide the correlation between the parts.
         sampling_fraction: the part of the variance between residents that sampling adds to theirs.
         is_comparison: whether they cover too few nodes to show how absent ones differ.
     """
@@ -78,7 +76,6 @@ class Replicates:
     layers: FloatArray
     noise: FloatArray
     knots: FloatArray
-    part_count: int = 1
     sampling_fraction: float = 0.0
     is_comparison: bool = False
 
@@ -141,15 +138,15 @@ class NodeAbsence:
         correlations are those of the replicates.
         """
         resident_variances = np.diag(resident_covariance)
-        values, noise, part_count = np.zeros((0, len(transform))), 1.0, 1
+        values, noise = np.zeros((0, len(transform))), 1.0
         products = resident_covariance
         if self.replicates and not self.replicates.is_comparison:
             values, noise = self.replicates.sum_layers(np.inf)
-            values, part_count = values @ transform.T, self.replicates.part_count
+            values = values @ transform.T
             products = values.T @ values
         noise_variances = noise**2 * np.square(transform).sum(axis=1)
         variances = estimate_node_variances(values, noise_variances, resident_variances)
-        factors = self.node_scale * np.sqrt(part_count * variances / np.diag(products).clip(1e-300))
+        factors = self.node_scale * np.sqrt(variances / np.diag(products).clip(1e-300))
         covariance: FloatArray = np.outer(factors, factors) * products
         ratios = self._compute_outage_ratios(active_fractions)
         return covariance + np.outer(ratios, ratios) * resident_covariance

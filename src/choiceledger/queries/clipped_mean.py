@@ -227,7 +227,8 @@ def _detect_layers(
         word_norms = np.linalg.norm(words, axis=1)
         projections = words / word_norms[:, None] @ layers[count:]
         squares = np.vecdot(projections, projections) / noise**2
-        levels = np.full(len(words), far_level / len(words))
+        # A false detection quadruples the variance with each layer, so its chance must fall too.
+        levels = far_level / len(words) / 2.0 ** np.arange(-1, len(words) - 1)
         levels[0] = _NEXT_LAYER_LEVEL
         is_significant = squares > scipy.special.chdtri(layers.shape[1], levels)
         if not is_significant.any():

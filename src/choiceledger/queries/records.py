@@ -14,6 +14,22 @@ from choiceledger.queries.results import ResultTable
 CANDIDATE_COUNT = 64
 MAX_WORD_COUNT = 16384
 MAX_QUERIES_IN_FLIGHT = 16
+# Of a query with several iterations: room for two matrices of 128 parameters.
+MAX_JOINT_ITERATION_COUNT, MAX_JOINT_WORD_COUNT = 256, 7 * MAX_WORD_COUNT
+
+
+def count_candidates(iteration_count: int) -> int:
+    """The iterations of one query share its incumbent."""
+    return 1 + (CANDIDATE_COUNT - 1) * iteration_count
+
+
+def count_filled_iterations(candidate_count: int) -> int:
+    """Return the fewest iterations of one query that hold that many candidates."""
+    return max(-((1 - candidate_count) // (CANDIDATE_COUNT - 1)), 1)
+
+
+def compute_word_limit(iteration_count: int) -> int:
+    return MAX_WORD_COUNT if iteration_count == 1 else MAX_JOINT_WORD_COUNT
 
 
 class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -125,6 +141,9 @@ class QueryPlan(_Record, frozen=True, omit_defaults=True):
         rho_units: the zCDP charge to each resident of the cohort.
         is_search: whether the result only steers the search, so that the query may be sealed
             without its slowest nodes. No reported value may come from such a query.
+        iteration_count: the iterations that share this query's cohort, seal and clip. Each scores
+            the incumbent and 63 other candidates. Nodes derive from statistic those that
+            candidates does not list.
     """
 
     candidates: bytes
@@ -136,6 +155,7 @@ class QueryPlan(_Record, frozen=True, omit_defaults=True):
     clip_norm: float
     rho_units: int
     is_search: bool = False
+    iteration_count: int = 1
 
     def get_candidates(self) -> NDArray[np.float32]:
         return np.frombuffer(self.candidates, "<f4").reshape(-1, self.parameter_count)

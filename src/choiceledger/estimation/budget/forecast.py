@@ -7,12 +7,7 @@ import msgspec
 from choiceledger.estimation.budget.funding import compute_budget_deficit
 from choiceledger.estimation.budget.targets import compute_noise_variance, forecast_budget
 from choiceledger.estimation.inference.diagnostics import advise_epsilon
-from choiceledger.estimation.measurement.measurements import count_iterations
 from choiceledger.estimation.reuse import decode_record
-from choiceledger.estimation.search.optimizer import (
-    can_steer_by_products,
-    is_hessian_slow,
-)
 from choiceledger.estimation.session import FitSession
 from choiceledger.estimation.task import FitTask
 from choiceledger.estimation.tuning import TUNING
@@ -20,8 +15,8 @@ from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import JobContext
 
 # These describe the fits in docs/estimation.md. They affect no fit.
-_TYPICAL_SEARCH_ROUND_COUNT = 3
-_TYPICAL_OTHER_ITERATION_COUNT = 10
+_TYPICAL_SEARCH_ROUND_COUNT = 5
+_TYPICAL_OTHER_ITERATION_COUNT = 5
 _TYPICAL_MIN_SHARE = 0.3
 # The upper end of the range. Real surveys have caps of up to 6 times the typical clip norm, and a
 # bias bound that exceeds the noise (journal/underfunded-fits.md).
@@ -82,7 +77,7 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     ratios = math.sqrt(1 + variance), math.sqrt(1 + heavy_variance)
 
     round_count = _TYPICAL_SEARCH_ROUND_COUNT + TUNING.estimation_round_count
-    step_count = _TYPICAL_OTHER_ITERATION_COUNT + round_count * count_iterations(session, True)
+    step_count = _TYPICAL_OTHER_ITERATION_COUNT + round_count
     warnings = []
     if (deficit := compute_budget_deficit(session, trip_count=math.inf)) > 1:
         advice = advise_epsilon(context.rho_units, deficit)
@@ -93,15 +88,9 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     if task.iteration_count is not None and task.iteration_count < step_count:
         warnings.append(f"{task.iteration_count} iterations may be too few; expect {step_count}")
     note = _NOTE.format(*ratios)
-    has_products = can_steer_by_products(session, size)
-    max_variance = 1 / 2 if has_products else 1 / 8
-    if not task.iteration_count and variance < max_variance and is_hessian_slow(session):
+    if not task.iteration_count and variance < 1 / 2:
         note += _STEP_NOTE.format(step_count, size)
-        hessian_count = 2 if variance < 1 / 8 else 3
-        hessian_count += 0 if has_products else _TYPICAL_SEARCH_ROUND_COUNT
-        step_count = _TYPICAL_OTHER_ITERATION_COUNT + hessian_count * count_iterations(
-            session, True
-        )
+        step_count -= TUNING.estimation_round_count - 2
     return Forecast(
         iteration_count=task.iteration_count or step_count,
         noise_ratio=math.sqrt(variance),

@@ -12,7 +12,6 @@ from choiceledger.estimation.inference.information import (
     count_information_iterations,
 )
 from choiceledger.estimation.measurement.basis import create_score_block
-from choiceledger.estimation.measurement.measurements import count_iterations
 from choiceledger.estimation.search.separation import SEPARATION_QUERY_SHARES
 from choiceledger.estimation.session import FitSession
 from choiceledger.estimation.tuning import TUNING
@@ -31,9 +30,8 @@ _MAX_OVERHEAD_RATIO = 4
 
 def count_estimation_iterations(session: FitSession) -> int:
     """Return the most iterations that the estimation and the last move can need."""
-    round_count = TUNING.estimation_round_count * count_iterations(session, True)
     test_count = len(SEPARATION_QUERY_SHARES) + count_information_iterations(session)
-    return round_count + test_count + LAST_MOVE_ATTEMPT_COUNT
+    return TUNING.estimation_round_count + test_count + LAST_MOVE_ATTEMPT_COUNT
 
 
 class EstimationSchedule:
@@ -51,8 +49,7 @@ class EstimationSchedule:
         self._first_spent_units, self._earlier_units = session.spent_units, earlier_units
         # The separation test and the last move each need an iteration.
         step_count = session.remaining_step_count - 2 - count_information_iterations(session)
-        affordable_count = step_count / count_iterations(session, True)
-        self._round_count = max(int(min(round_count, affordable_count)), 1)
+        self._round_count = max(int(min(round_count, step_count)), 1)
         # The first round is the farthest from the optimum, so it gets less. With is_regular it
         # gets over half, so that the second can be the last, unless it should leave some unspent.
         clip_norm = 2 * create_score_block(len(session.incumbent), 1.0).first_knot
@@ -79,8 +76,7 @@ class EstimationSchedule:
     @property
     def reserved_step_count(self) -> int:
         """The iterations that the remaining rounds, the information test and the last move need."""
-        round_count = len(self._weights) * count_iterations(self._session, True)
-        return round_count + count_information_iterations(self._session) + 1
+        return len(self._weights) + count_information_iterations(self._session) + 1
 
     @property
     def _pooled_units(self) -> float:
@@ -97,18 +93,15 @@ class EstimationSchedule:
         share = min(budget, self._useful_units / total) * self._weights[0] / sum(self._weights)
         return max(share, 1 / total)
 
-    def divide_iterations(self, allocation: Allocation) -> list[int]:
+    def divide_iterations(self) -> list[int]:
         """Return, for each move of this round, how often its first differences are measured."""
         session = self._session
         if session.remaining_step_count == math.inf:
             return [1]
         spare_count = session.remaining_step_count - self.reserved_step_count
-        spare_count += count_iterations(session, True)
-        spare_count -= count_iterations(session, allocation.hessian > 0)
         spare_count -= LAST_MOVE_ATTEMPT_COUNT - 1
         spare_count -= 0 if self.is_last_round else len(SEPARATION_QUERY_SHARES)
-        divisor = count_iterations(session, False) * len(self._weights)
-        count = 1 + max(int(spare_count) // divisor, 0)
+        count = 1 + max(int(spare_count) // len(self._weights), 0)
         batches = np.array_split(range(count), math.ceil(count / MAX_QUERIES_IN_FLIGHT))
         return [len(batch) for batch in batches]
 

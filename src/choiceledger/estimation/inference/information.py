@@ -14,7 +14,7 @@ import numpy as np
 from choiceledger.estimation.inference.estimate import Inference
 from choiceledger.estimation.measurement.basis import create_outer_product_block, create_score_block
 from choiceledger.estimation.measurement.matrices import estimate_matrix, unpack_layers
-from choiceledger.estimation.measurement.measurements import count_iterations, measure_move
+from choiceledger.estimation.measurement.measurements import measure_move
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
@@ -30,7 +30,7 @@ _MIN_CHART_RATIO, _CRITICAL_Z = 0.3, 3.0
 
 
 def count_information_iterations(session: FitSession) -> int:
-    return count_iterations(session, False) * _has_information_query(session.model)
+    return int(_has_information_query(session.model))
 
 
 def compute_test_share(session: FitSession) -> float:

@@ -1,6 +1,6 @@
 """The measurements of `--proposer newton`: derivatives instead of finite differences.
 
-A whole Hessian then takes one iteration, where second differences take 17 for 40 parameters. It is
+A whole Hessian then takes one iteration, where second differences take 14 for 40 parameters. It is
 off by default, because nodes would compute more than log-likelihoods, and only linear utilities
 have this code. Turn it on for a wide model when time matters more than the method. See
 journal/derivative-free-search.md.
@@ -11,6 +11,7 @@ from functools import cached_property, lru_cache
 import numpy as np
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
+from choiceledger.estimation.measurement.matrices import list_triangle_indices
 from choiceledger.estimation.measurement.resident_statistics import ResidentStatistics
 from choiceledger.estimation.measurement.statistics import FitStatistic
 from choiceledger.likelihood.interface import LogLikelihoods
@@ -36,11 +37,14 @@ class AnalyticStatistics(ResidentStatistics):
     def _compute_first_differences(self) -> FloatArray:
         candidates = self.candidates[self._probes.centre_index :]
         scores = self.likelihood.compute_scores(candidates, self.rows, self.statistic.draw_count)
-        return scores[:, : len(self._probes.stencil.axes)]
+        return scores[:, : self._probes.size]
 
     def _compute_second_differences(self) -> FloatArray:
         candidates = self.candidates[self._probes.centre_index :]
-        draw_count, (left, right) = self.statistic.draw_count, self._probes.stencil.pairs
+        draw_count, (left, right) = (
+            self.statistic.draw_count,
+            list_triangle_indices(self._probes.size),
+        )
         expansion = self.likelihood.expand_log_likelihoods(
             candidates, self.rows, draw_count, draw_count // _DRAWS_PER_HESSIAN_DRAW
         )
@@ -64,7 +68,7 @@ def _compute_axis_curvature_factors(
     The derivatives are along straight lines, but the axes curve in a standard deviation.
     """
     assert statistic.probes
-    coordinates, (left, right) = statistic.coordinates, statistic.probes.stencil.pairs
+    coordinates, (left, right) = statistic.coordinates, list_triangle_indices(statistic.probes.size)
     candidates = np.frombuffer(candidate_bytes).reshape(-1, statistic.probes.size)
     centre, probes = candidates[0], candidates[1:] - candidates[0]
     indices, norms = list(coordinates.indices), np.linalg.norm(probes, axis=0)

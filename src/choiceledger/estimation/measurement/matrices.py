@@ -2,9 +2,11 @@
 
 import math
 from dataclasses import dataclass, replace
+from functools import cache
 
 import numpy as np
 import scipy
+from numpy.typing import NDArray
 
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
@@ -93,9 +95,15 @@ def unpack_triangle(values: FloatArray) -> FloatArray:
     return matrix + np.tril(matrix, -1).T
 
 
+@cache
+def list_triangle_indices(size: int) -> NDArray[np.int64]:
+    """Return the rows and the columns of a lower triangle's entries."""
+    return np.array(np.tril_indices(size))
+
+
 def compute_triangle_weights(size: int) -> FloatArray:
     """Return the factors that give a lower triangle the Frobenius norm of its matrix."""
-    return np.where(np.equal(*np.tril_indices(size)), 1, math.sqrt(2))
+    return np.where(np.equal(*list_triangle_indices(size)), 1, math.sqrt(2))
 
 
 def count_detected_layers(p_values: FloatArray) -> int:

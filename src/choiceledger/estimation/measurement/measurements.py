@@ -1,7 +1,7 @@
-"""Proposes a move, and measures differences around it in as many iterations as they need.
+"""Proposes a move, and measures differences around it in the same query.
 
-The first iteration tests the move. The others follow together, around the same centre whether or
-not it became the incumbent: a rejected move still informs the next proposal.
+The centre of the probes is the move, whether or not it becomes the incumbent: a rejected move still
+informs the next proposal.
 """
 
 import math
@@ -10,24 +10,30 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 
+import msgspec
 import numpy as np
 
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.measurement.matrices import (
     MatrixEstimate,
     estimate_matrix,
-    transform_release,
 )
-from choiceledger.estimation.measurement.parts import BlockPart, divide_block, merge_parts
-from choiceledger.estimation.measurement.statistics import MIN_DRAW_COUNT, FitStatistic, Probes
-from choiceledger.estimation.measurement.stencils import StencilKind, create_stencils
+from choiceledger.estimation.measurement.statistics import (
+    MIN_DRAW_COUNT,
+    FitStatistic,
+    Probes,
+    decode_statistic,
+)
+from choiceledger.estimation.measurement.stencils import StencilKind, create_stencil
+from choiceledger.estimation.search.nest_coordinates import create_nest_coordinates
 from choiceledger.estimation.search.scaling import Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
+from choiceledger.model.structure import Model
 from choiceledger.queries.absence import average_absences
 from choiceledger.queries.blocks import Block, Release, split_replicates
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import CANDIDATE_COUNT, Move, QueryPlan
+from choiceledger.queries.records import Move, QueryPlan
 
 # The longest probe along one axis, in whitened units. Truncation error grows with the length, and
 # the rounding error of a second difference with its inverse.
@@ -36,6 +42,7 @@ _PROBE_LENGTHS = {"first_differences": 1e-3, "second_differences": 5e-3, "deriva
 _MAX_ANCHOR_DISTANCE = 0.05
 # Rounding to float32 may change an axis by this fraction before the probes are lengthened.
 _MAX_ROUNDING_ERROR = 1 / 16
+_MAX_BEND = float(np.finfo(np.float16).max)
 
 
 @dataclass(frozen=True)
@@ -78,25 +85,6 @@ class Measurement:
         return estimate_matrix(self.hessian_release)
 
 
-@dataclass(frozen=True)
-class _Iteration:
-    """The steps of the probes, as columns in the fit's coordinates, and what they measure."""
-
-    probes: Probes
-    steps: FloatArray
-    parts: Sequence[BlockPart]
-
-
-def count_iterations(session: FitSession, has_hessian: bool) -> int:
-    """Return the most iterations that one measurement takes."""
-    kinds = [session.score_stencil_kind, session.hessian_stencil_kind][: 1 + has_hessian]
-    size = len(session.incumbent)
-    return sum(
-        max(len(create_stencils(kind, size, CANDIDATE_COUNT - count)) for count in (1, 2))
-        for kind in kinds
-    )
-
-
 def pool_releases(releases: Sequence[Release], weights: FloatArray | None = None) -> Release:
     """Return a weighted mean of releases with equal knots; by default the most precise one."""
     noise = np.array([item.noise for item in releases])
@@ -121,42 +109,56 @@ def measure_move(
     point = np.maximum(point, scales.lowest_centre)
     centre = session.round_parameters(scales.coordinates.convert_to_parameters(point))
     builder = _PlanBuilder(session, scales, centre, basis, draw_count, has_linear_weights)
-    first = builder.arrange_scores(blocks, repeat_count)[0]
-    releases, result = yield from session.run_plan(builder.create_plan(first, is_tested=True))
+    score = next(block for block in blocks if block.name == "score")
+    first_score, later_score = split_replicates(score, repeat_count)
+    plan, basis = builder.create_plan([first_score, *(x for x in blocks if x is not score)], True)
+    releases, result = yield from session.run_plan(plan)
 
-    changed_share = session.changed_share
+    changed_share, probes = session.changed_share, decode_statistic(plan.statistic).probes
+    assert probes
     # The recorded query is what counts: another operator may have planned it with other rounding.
-    centre = result.plan.get_candidates()[first.probes.centre_index].astype(np.float64)
-    builder = replace(builder, centre=centre, score_steps=(first.steps, first.probes.step_length))
-    others = builder.arrange_scores(blocks, repeat_count)[1:] + builder.arrange_hessian(blocks)
-    outcomes = yield from session.run_plans([builder.create_plan(item) for item in others])
-    outcomes.insert(0, (releases, result))
-
-    basis = replace(basis, axes=first.steps / first.probes.step_length)
-    parts: dict[str, list[tuple[BlockPart, Release]]] = {block.name: [] for block in blocks}
-    for iteration, (released, _) in zip([first, *others], outcomes, strict=True):
-        for part in iteration.parts:
-            release = released[part.block.name]
-            if part.block.name == "score":
-                release = _correct_one_sided_differences(release, iteration.probes, basis)
-            parts[part.block.name].append((part, release))
-    merged = {block.name: merge_parts(block, parts[block.name]) for block in blocks}
-    if "hessian" in merged:
-        rotated = replace(basis, axes=others[-1].steps / others[-1].probes.step_length)
-        merged["hessian"] = transform_release(merged["hessian"], rotated.convert_step(basis.axes.T))
-    cohort_size = statistics.harmonic_mean([item.cohort_size for _, item in outcomes])
+    centre = result.plan.get_candidates()[probes.centre_index].astype(np.float64)
+    scores, cohort_sizes = [_correct_scores(releases["score"], probes, basis)], [result.cohort_size]
+    if repeat_count > 1:
+        builder = replace(builder, centre=centre, basis=basis)
+        plan, later_basis = builder.create_plan([later_score], False)
+        later_probes = decode_statistic(plan.statistic).probes
+        assert later_probes
+        # Rounding makes the axes differ a little.
+        transform = later_basis.convert_step(basis.axes.T) * basis.score_scales
+        for later, later_result in (yield from session.run_plans([plan] * (repeat_count - 1))):
+            release = _correct_scores(later["score"], later_probes, basis)
+            scores.append(
+                replace(release, layers=release.layers @ transform.T / basis.score_scales)
+            )
+            cohort_sizes.append(later_result.cohort_size)
     measurement = Measurement(
         scales.coordinates.convert_to_point(centre),
         basis,
-        merged,
-        max(1 / cohort_size - 1 / session.context.resident_count, 0),
+        {block.name: releases[block.name] for block in blocks} | {"score": pool_releases(scores)},
+        max(1 / statistics.harmonic_mean(cohort_sizes) - 1 / session.context.resident_count, 0),
         changed_share=changed_share,
         latest_changed_share=session.changed_share,
     )
-    if result.accepted_index == first.probes.centre_index:
+    if result.accepted_index == probes.centre_index:
         return measurement
     noise = result.plan.temperature / (TUNING.temperature_ratio * result.cohort_size)
     return replace(measurement, loss=-float(releases["gains"].layers[0, 0]), loss_noise=noise)
+
+
+def carry_measurements(model: Model, measurements: Sequence[Measurement]) -> list[Measurement]:
+    """Return the measurements as seen from the last one, along the curved axes of any nests."""
+    nests = create_nest_coordinates(model, measurements[-1].centre, measurements[-1].basis)
+    return (
+        [
+            replace(
+                x, centre=nests.carry_point(x.centre), basis=nests.carry_basis(x.basis, x.centre)
+            )
+            for x in measurements
+        ]
+        if nests.scalings
+        else list(measurements)
+    )
 
 
 def propose_last_move(
@@ -168,31 +170,23 @@ def propose_last_move(
 ) -> Procedure[dict[str, Release]]:
     """Test a move in one iteration. It may end at a bound, where the probes measure no score."""
     builder = _PlanBuilder(session, scales, parameters, basis, session.precision.draw_count)
-    iteration = builder.arrange_scores(blocks[:1], 1)[0]
-    others = [BlockPart(block, np.arange(block.size), 1.0) for block in blocks[1:]]
-    plan = builder.create_plan(replace(iteration, parts=[*iteration.parts, *others]), True)
-    releases, _ = yield from session.run_plan(plan)
+    releases, _ = yield from session.run_plan(builder.create_plan(blocks, True)[0])
     return releases
 
 
-def _correct_one_sided_differences(
-    release: Release, probes: Probes, basis: WhiteningBasis
-) -> Release:
+def _correct_scores(release: Release, probes: Probes, basis: WhiteningBasis) -> Release:
     """Add back what a Hessian near the identity takes from the differences along an axis."""
     if probes.kind == "derivatives":
         return release
     stencil, layers = probes.stencil, release.layers.copy()
-    losses = probes.step_length * np.sum(stencil.offsets**2, axis=1) / 2
-    layers[0] += losses @ stencil.first_difference_weights / basis.score_scales[stencil.axes]
+    losses = probes.step_length * np.sum(stencil.offsets**2.0, axis=1) / 2
+    layers[0] += losses @ stencil.first_difference_weights / basis.score_scales
     return replace(release, layers=layers)
 
 
 @dataclass(frozen=True)
 class _PlanBuilder:
-    """Builds the iterations around centre, which is in reported units, for the session's incumbent.
-
-    score_steps, if given, are the steps and their length from the measurement's first iteration.
-    """
+    """Builds a query around centre, which is in reported units, for the session's incumbent."""
 
     session: FitSession
     scales: Scales
@@ -200,41 +194,35 @@ class _PlanBuilder:
     basis: WhiteningBasis
     draw_count: int
     has_linear_weights: bool = False
-    score_steps: tuple[FloatArray, float] | None = None
 
-    def arrange_scores(self, blocks: Sequence[Block], repeat_count: int) -> list[_Iteration]:
-        kind, axes = self.session.score_stencil_kind, self.basis.axes
-        score = next(block for block in blocks if block.name == "score")
-        first, score = split_replicates(score, repeat_count)
-        others = [item for item in blocks if item.name != "score" and not _is_hessian(item)]
-        repeats = self._arrange_blocks(kind, axes, [score], self.score_steps) * (repeat_count - 1)
-        return self._arrange_blocks(kind, axes, [first, *others], self.score_steps) + repeats
-
-    def arrange_hessian(self, blocks: Sequence[Block]) -> list[_Iteration]:
-        """The axes are rotated at random, so that all tiles clip a resident by about as much."""
-        if not (blocks := list(filter(_is_hessian, blocks))):
-            return []
-        rotation = np.linalg.qr(self.session.generator.normal(size=self.basis.axes.shape))[0]
-        axes = self.basis.axes @ rotation
-        return self._arrange_blocks(self.session.hessian_stencil_kind, axes, blocks)
-
-    def create_plan(self, iteration: _Iteration, is_tested: bool = False) -> QueryPlan:
-        session, coordinates, probes = self.session, self.scales.coordinates, iteration.probes
-        offsets = probes.stencil.offsets @ iteration.steps.T[probes.stencil.axes]
-        if probes.kind == "derivatives":
-            if len(offsets) < probes.size:
-                offsets = np.vstack([offsets, np.eye(probes.size)[list(coordinates.indices)]])
-            points = self.centre + offsets * coordinates.compute_derivatives(self.centre)
+    def create_plan(
+        self, blocks: Sequence[Block], is_tested: bool
+    ) -> tuple[QueryPlan, WhiteningBasis]:
+        """Return the query, and the basis with the axes that rounding has left it."""
+        session, coordinates, size = self.session, self.scales.coordinates, len(self.centre)
+        has_hessian = any(block.name == "hessian" for block in blocks)
+        kind: StencilKind = "second_differences" if has_hessian else "first_differences"
+        kind = "derivatives" if session.has_derivatives else kind
+        centre_index = int(any(self.centre != session.incumbent))
+        offsets = create_stencil(kind, size, centre_index).offsets
+        steps, length = self._round_steps(_PROBE_LENGTHS[kind], (np.abs(offsets).max() + 1) // 2)
+        basis = replace(self.basis, axes=steps / length)
+        if kind == "derivatives":
+            points = self.centre + steps.T * coordinates.compute_derivatives(self.centre)
         else:
-            points = coordinates.convert_to_probes(self._point + offsets)
-        candidates = [session.incumbent, self.centre][: 1 + probes.centre_index] + list(points)
-        blocks = [part.block for part in iteration.parts]
-        anchors, temperature = [probes.centre_index] * len(candidates), 0.0
+            points = coordinates.convert_to_probes(self._point + offsets @ steps.T)
+        probes = Probes(kind, size, centre_index, length)
+        if has_hessian:
+            bends = create_nest_coordinates(session.model, self._point, basis).compute_bends(basis)
+            bends = bends.clip(-_MAX_BEND, _MAX_BEND).astype("<f2")
+            probes = msgspec.structs.replace(probes, nest_bends=bends.tobytes())
+        candidates = [session.incumbent, self.centre][: 1 + centre_index] + list(points)
+        anchors, temperature = [0], 0.0
         moves: tuple[Move, ...] = ()
-        if probes.centre_index:
+        if centre_index:
             share = TUNING.scalar_share * sum(block.cost for block in blocks)
             gains, noise, is_near = self._create_gain_block(share * (1 if is_tested else 1e-3))
-            blocks, anchors[0] = [gains, *blocks], int(is_near)
+            blocks, anchors = [gains, *blocks], [int(is_near), 1]
             if is_tested:
                 amplitude = math.sqrt(gains.cost / sum(block.cost for block in blocks))
                 moves = (Move(1, 0, gains.first_knot / amplitude),)
@@ -246,35 +234,17 @@ class _PlanBuilder:
             probes=probes,
             coordinates=coordinates,
             has_linear_weights=self.has_linear_weights,
-            score_scales=tuple(self.basis.score_scales[probes.stencil.axes].tolist()),
+            score_scales=tuple(basis.score_scales.tolist()),
         )
-        return session.create_plan(statistic, candidates, moves, temperature)
+        return session.create_plan(statistic, candidates, moves, temperature), basis
 
     @cached_property
     def _point(self) -> FloatArray:
         return self.scales.coordinates.convert_to_point(self.centre)
 
-    def _arrange_blocks(
-        self,
-        kind: StencilKind,
-        axes: FloatArray,
-        blocks: Sequence[Block],
-        rounded_steps: tuple[FloatArray, float] | None = None,
-    ) -> list[_Iteration]:
-        size, centre_index = len(axes), int(any(self.centre != self.session.incumbent))
-        stencils = create_stencils(kind, size, CANDIDATE_COUNT - 1 - centre_index)
-        multiple = math.ceil(np.abs(stencils[0].offsets).max() / 2)
-        steps, length = rounded_steps or self._round_steps(axes, _PROBE_LENGTHS[kind], multiple)
-        parts = zip(*(divide_block(block, stencils, size) for block in blocks), strict=True)
-        return [
-            _Iteration(Probes(kind, size, index, centre_index, length), steps, items)
-            for index, items in enumerate(parts)
-        ]
-
-    def _round_steps(
-        self, axes: FloatArray, probe_length: float, multiple: int
-    ) -> tuple[FloatArray, float]:
+    def _round_steps(self, probe_length: float, multiple: int) -> tuple[FloatArray, float]:
         """Return steps whose multiples float32 adds to the centre exactly, and their length."""
+        axes = self.basis.axes
         extents, indices = 2 * np.abs(axes).max(axis=1), list(self.scales.coordinates.indices)
         # The likelihood has a kink where the coordinate of a standard deviation crosses zero.
         margins = np.maximum(self._point, self.scales.lowest_centre)[indices] / extents[indices]
@@ -283,7 +253,7 @@ class _PlanBuilder:
         spacings = np.spacing(magnitudes.astype(np.float32)).astype(np.float64)
         rounding_error = float(np.linalg.norm(self.basis.convert_step(np.diag(spacings))))
         length = max(probe_length / multiple, rounding_error / _MAX_ROUNDING_ERROR)
-        return np.round(length * axes / spacings[:, None]) * spacings[:, None], length
+        return np.round(length * axes / spacings[:, None]) * spacings[:, None], float(length)
 
     def _create_gain_block(self, share: float) -> tuple[Block, float, bool]:
         """Return the block of the centre's gain, that gain's error, and whether the move is short.
@@ -308,7 +278,3 @@ class _PlanBuilder:
             math.hypot(noise, sampling_error),
             is_near,
         )
-
-
-def _is_hessian(block: Block) -> bool:
-    return block.name in ("hessian", "hessian_norm")

@@ -7,6 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
+from choiceledger.estimation.measurement.candidates import derive_candidates
+from choiceledger.estimation.measurement.matrices import (
+    compute_triangle_weights,
+    list_triangle_indices,
+)
 from choiceledger.estimation.measurement.statistics import (
     LADDER_RATIO,
     FitStatistic,
@@ -60,7 +65,7 @@ def _decode_query(plan: QueryPlan) -> tuple[FitStatistic, FloatArray]:
     if statistic.probes:
         # Computing this caches the stencil's weights, outside the time that padding multiplies.
         _ = statistic.probes.stencil.first_difference_weights
-    return statistic, plan.get_candidates().astype(np.float64)
+    return statistic, derive_candidates(plan, statistic)
 
 
 @dataclass(frozen=True)
@@ -191,7 +196,7 @@ class ResidentStatistics:
 
     @property
     def score_outer_product(self) -> FloatArray:
-        left, right = self._probes.stencil.pairs
+        left, right = list_triangle_indices(self._probes.size)
         products: FloatArray = self.score.take(left, axis=1)
         if self.statistic.has_linear_weights:
             # The weight 0 gives NaN, which is cleared like any non-finite value.
@@ -199,13 +204,15 @@ class ResidentStatistics:
         for start in range(0, len(products), _CHUNK_ROW_COUNT):
             rows = slice(start, start + _CHUNK_ROW_COUNT)
             products[rows] *= self.score[rows].take(right, axis=1)
-        products *= self._probes.stencil.entry_weights
+        products *= compute_triangle_weights(self._probes.size)
         return products
 
     @cached_property
     def hessian(self) -> FloatArray:
-        factors = self._probes.stencil.entry_weights / self._probes.step_length**2
-        return self.weight * self._compute_second_differences() * factors
+        entries = self._compute_second_differences()
+        entries *= compute_triangle_weights(self._probes.size) / self._probes.step_length**2
+        entries *= self.weight
+        return entries
 
     @property
     def hessian_norm(self) -> FloatArray:
@@ -221,11 +228,13 @@ class ResidentStatistics:
     def _values(self) -> LogLikelihoods:
         statistic, probes = self.statistic, self.statistic.probes
         needs_second_order = probes is None or probes.kind != "first_differences"
+        anchors = statistic.anchors
+        anchors += anchors[-1:] * (len(self.candidates) - len(anchors))
         return self.likelihood.score_candidates(
-            self.candidates, self.rows, statistic.draw_count, statistic.anchors, needs_second_order
+            self.candidates, self.rows, statistic.draw_count, anchors, needs_second_order
         )
 
-    @property
+    @cached_property
     def _probe_gains(self) -> FloatArray:
         values = self._values.differences[:, self._probes.centre_index :]
         return values[:, 1:] - values[:, :1]
@@ -238,4 +247,11 @@ class ResidentStatistics:
         return self._probe_gains @ self._probes.stencil.first_difference_weights
 
     def _compute_second_differences(self) -> FloatArray:
-        return self._probe_gains @ self._probes.stencil.second_difference_weights
+        probes = self._probes
+        entries = probes.stencil.compute_second_differences(self._probe_gains)
+        left, right = list_triangle_indices(probes.size)
+        bends = np.frombuffer(probes.nest_bends, "<f2").reshape(-1, 1 + probes.size, probes.size)
+        for bend in bends.astype(np.float64):
+            gains = probes.step_length * self._compute_first_differences() @ bend[1:].T
+            entries -= bend[0, left] * gains[:, right] + bend[0, right] * gains[:, left]
+        return entries

@@ -34,11 +34,12 @@ from choiceledger.estimation.measurement.basis import WhiteningBasis, create_sco
 from choiceledger.estimation.measurement.matrices import transform_release
 from choiceledger.estimation.measurement.measurements import (
     Measurement,
-    count_iterations,
+    carry_measurements,
     measure_move,
     propose_last_move,
 )
 from choiceledger.estimation.measurement.statistics import MIN_DRAW_COUNT
+from choiceledger.estimation.search.nest_coordinates import create_nest_coordinates
 from choiceledger.estimation.search.newton import (
     compute_whitening_ridge,
     scale_scores,
@@ -48,6 +49,7 @@ from choiceledger.estimation.search.newton import (
 from choiceledger.estimation.search.optimizer import SearchResult
 from choiceledger.estimation.search.scaling import Mask, Scales, create_unusable_block
 from choiceledger.estimation.search.separation import Limits, find_separated_parameters
+from choiceledger.estimation.search.shrinkage import shrink_gradient
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.absence import (
@@ -228,7 +230,7 @@ def _should_discard_measurements(
     """Return whether a change has outdated the Hessian, and the job can pay for a new one."""
     derivatives = estimation.inference.derivatives
     share = session.changed_share - derivatives.hessian_measurements[0].hessian_changed_share
-    step_count = _RESTART_ROUND_COUNT * count_iterations(session, True) + LAST_MOVE_ATTEMPT_COUNT
+    step_count = _RESTART_ROUND_COUNT + LAST_MOVE_ATTEMPT_COUNT
     if not is_hessian_outdated(scales, share) or session.remaining_step_count < step_count:
         return False
     hessian, budget = derivatives.negative_hessian, session.spare_share - session.final_share
@@ -308,7 +310,10 @@ def _run_round(
     if session.atlas:
         point, axes = session.atlas.project_centre(point, basis.axes)
         basis = replace(basis, axes=axes)
-    repeat_counts = schedule.divide_iterations(allocation)
+    if measurements:
+        centre = measurements[-1].centre
+        basis = create_nest_coordinates(session.model, centre, basis).move_basis(basis, point)
+    repeat_counts = schedule.divide_iterations()
     *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
     score = create_score_block(score.size, score.cost, scales.active_fraction)
     rms_norm = math.sqrt(score.size / scales.active_fraction)
@@ -337,7 +342,9 @@ def _run_round(
 def _infer_optimum(
     session: FitSession, scales: Scales, measurements: list[Measurement]
 ) -> Inference:
-    return infer_optimum(scales, measurements, session.context, session.atlas)
+    return infer_optimum(
+        scales, carry_measurements(session.model, measurements), session.context, session.atlas
+    )
 
 
 def _choose_next_point(
@@ -354,6 +361,8 @@ def _choose_next_point(
     # If a variance may not fall as far as its estimate, the others must stay on the ridge.
     lowest = scales.compute_lowest_move(centre)
     gradient = matrix @ basis.convert_step(inference.point - centre)
+    covariance = derivatives.score_axes @ derivatives.score.covariance @ derivatives.score_axes.T
+    gradient = shrink_gradient(scales, basis, matrix, gradient, covariance)
     lower, upper = np.where(is_separated, 0, [lowest - centre, scales.upper - centre])
     step = solve_newton_step(basis, matrix, gradient, lower, upper)
     noise = TUNING.noise_step_ratio * math.sqrt(derivatives.score.variance)

@@ -5,11 +5,10 @@ import math
 import msgspec
 import numpy as np
 
-from choiceledger.estimation.measurement.stencils import Stencil, StencilKind, create_stencils
+from choiceledger.estimation.measurement.stencils import Stencil, StencilKind, create_stencil
 from choiceledger.estimation.search.coordinates import Coordinates
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import CANDIDATE_COUNT
 
 # The ratio of successive lengths in a ladder. Nine lengths span six orders of magnitude.
 LADDER_RATIO = math.exp(1.75)
@@ -20,21 +19,25 @@ class Probes(msgspec.Struct, frozen=True, array_like=True):
     """Describes candidates that are a centre and one stencil around it.
 
     Attributes:
-        size: the number of axes in the whole measurement.
+        size: the number of axes.
         centre_index: 0 if the centre is the incumbent, and 1 if it follows the incumbent.
         step_length: of the stencil, in whitened units.
+        listed_columns: the parameters in which the derived probes are no sums of the listed ones.
+        listed_values: their float32 values in each derived probe.
+        nest_bends: the float16 result of `NestCoordinates.compute_bends`.
     """
 
     kind: StencilKind
     size: int
-    stencil_index: int
     centre_index: int
     step_length: float
+    listed_columns: tuple[int, ...] = ()
+    listed_values: bytes = b""
+    nest_bends: bytes = b""
 
     @property
     def stencil(self) -> Stencil:
-        probe_count = CANDIDATE_COUNT - 1 - self.centre_index
-        return create_stencils(self.kind, self.size, probe_count)[self.stencil_index]
+        return create_stencil(self.kind, self.size, self.centre_index)
 
 
 class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True):
@@ -70,7 +73,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
 
     Attributes:
         mean_weight: divides the residents' weights.
-        anchors: as in `ResidentLikelihood.score_candidates`.
+        anchors: as in `ResidentLikelihood.score_candidates`. The last also applies to the rest.
         has_null_incumbent: if not, a ladder's shortest length stands in for the null model.
         ladder_limits: per ladder, the bend beyond which further lengths do not count.
         has_linear_weights: whether score_outer_product has each resident's weight once, as the
@@ -101,6 +104,10 @@ def compress_log_gains(gains: FloatArray, log_range: float) -> FloatArray:
     ratios = np.log(np.fmin(np.fmax(np.abs(gains), 1e-100), 1e100)) / log_range
     compressed: FloatArray = np.clip(ratios, -1, 1) + np.clip(-ratios - 1.5, 0, 1)
     return compressed
+
+
+def encode_statistic(statistic: FitStatistic) -> bytes:
+    return msgspec.msgpack.encode(statistic, enc_hook=lambda value: value.item())
 
 
 def decode_statistic(data: bytes) -> FitStatistic:

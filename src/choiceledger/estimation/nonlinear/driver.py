@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.estimation.inference.diagnostics import create_failed_estimate
+from choiceledger.estimation.measurement.candidates import derive_candidates, replace_candidates
 from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.nonlinear.reference_trips import (
@@ -160,7 +161,7 @@ def _convert_task(
 
 
 def _convert_plan(plan: QueryPlan, atlas: Atlas, session: FitSession) -> QueryPlan:
-    points, statistic = plan.get_candidates().astype(np.float64), decode_statistic(plan.statistic)
+    points, statistic = derive_candidates(plan), decode_statistic(plan.statistic)
     if statistic.blocks[0].name.startswith("pair_"):
         candidates = points
     elif probes := statistic.probes:
@@ -181,8 +182,4 @@ def _convert_plan(plan: QueryPlan, atlas: Atlas, session: FitSession) -> QueryPl
         parameters = atlas.hold_at_bounds(points[index], candidates[index])
         candidates[index] = parameters if plan.is_search else session.round_parameters(parameters)
     candidates[0] = session.incumbent
-    return msgspec.structs.replace(
-        plan,
-        candidates=candidates.astype("<f4").tobytes(),
-        statistic=msgspec.msgpack.encode(statistic),
-    )
+    return replace_candidates(plan, candidates, statistic)

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
+from choiceledger.estimation.measurement.candidates import derive_candidates, replace_candidates
 from choiceledger.estimation.measurement.matrices import pack_triangle, unpack_triangle
 from choiceledger.estimation.measurement.resident_statistics import ResidentStatistics
 from choiceledger.estimation.measurement.statistics import FitStatistic
@@ -110,7 +111,7 @@ def measure_model_scales(session: FitSession, task: FitTask) -> Procedure[Scales
         measure_scales(inner, task),
         inner,
         lambda plan: _replace_candidates(
-            session, plan, convert_candidates(plan.get_candidates().astype(float))
+            session, plan, convert_candidates(derive_candidates(plan))
         ),
         lambda values: values,
     )
@@ -237,7 +238,7 @@ def _choose_starts(
         search_optimum(inner, inner_scales, session.spent_share + _COMMON_FRACTION, True),
         inner,
         lambda plan: _replace_candidates(
-            session, plan, mixture.tie_classes(plan.get_candidates().astype(float))
+            session, plan, mixture.tie_classes(derive_candidates(plan))
         ),
         lambda values: values[sources],
     )
@@ -298,6 +299,4 @@ def _replace_candidates(session: FitSession, plan: QueryPlan, candidates: FloatA
         candidates[move.candidate_index] = session.round_parameters(
             candidates[move.candidate_index]
         )
-    return msgspec.structs.replace(
-        plan, candidates=candidates.astype("<f4").tobytes(), parameter_count=candidates.shape[1]
-    )
+    return replace_candidates(plan, candidates)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.queries.radial_code import FloatArray
 
@@ -39,6 +40,11 @@ class Coordinates:
         mirrored[..., indices] = np.abs(points[..., indices])
         probes: FloatArray = np.copysign(self.convert_to_parameters(mirrored), points)
         return probes
+
+    def convert_from_probes(self, probes: NDArray[np.floating]) -> FloatArray:
+        """The inverse of `convert_to_probes`."""
+        points: FloatArray = np.copysign(self.convert_to_point(np.abs(probes, dtype=float)), probes)
+        return points
 
     def compute_derivatives(self, parameters: FloatArray) -> FloatArray:
         """Return the derivative of each parameter by its coordinate. No s may be zero."""

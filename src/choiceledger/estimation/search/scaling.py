@@ -79,6 +79,7 @@ class Scales:
     units: FloatArray
     attribute_stddevs: FloatArray
     is_logarithmic: Mask
+    is_nest: Mask
     is_scale_known: Mask
     is_rare: Mask
     nonzero_fractions: FloatArray
@@ -201,6 +202,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         units=np.select([is_stddev, is_lognormal], [2, 1], 1 / stddevs),
         attribute_stddevs=stddevs,
         is_logarithmic=is_lognormal | is_stddev,
+        is_nest=kinds == "nest",
         is_scale_known=is_scale_known,
         is_rare=is_rare,
         nonzero_fractions=nonzero_fractions,

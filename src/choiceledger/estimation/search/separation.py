@@ -16,6 +16,7 @@ from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.blocks import Block
+from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT
 
@@ -40,12 +41,16 @@ def find_separated_parameters(
     steps, penalties = _propose_steps(scales, inference)
     is_joint, is_unopposed = np.count_nonzero(steps, axis=1) > 1, np.ones(len(steps), bool)
     totals, precision, p_values = np.zeros(len(steps)), 0.0, np.zeros(len(steps))
+    # So few residents that only the last query finds them cannot bound a wide interval's flat side.
+    sides = INTERVAL_Z * inference.standard_errors * inference.compute_flat_side_ratios()
+    is_wide = (steps != 0) @ (sides > scales.units) & ~is_joint
     query_count = int(
         min(len(SEPARATION_QUERY_SHARES), session.remaining_step_count - reserved_step_count)
     )
     for index in range(len(SEPARATION_QUERY_SHARES))[-query_count:]:
         count, is_last = int(is_unopposed.sum()), index == len(SEPARATION_QUERY_SHARES) - 1
-        if count == 0 or (is_last and p_values[is_unopposed].min() > _MAX_OPEN_P_VALUE):
+        is_open = is_unopposed & (p_values <= _MAX_OPEN_P_VALUE) & ~is_wide
+        if count == 0 or (is_last and not is_open.any()):
             break
         share = SEPARATION_QUERY_SHARES[index] * session.remaining_share
         statistic = FitStatistic(
@@ -113,6 +118,8 @@ def _propose_steps(scales: Scales, inference: Inference) -> tuple[FloatArray, Fl
     change little within a unit, so a second joint step has only the first limit.
     """
     is_drifting = np.abs(inference.drift) > TUNING.max_drift * scales.units
+    # A parameter that has moved toward zero has an optimum on that side.
+    is_drifting &= inference.drift * inference.point > 0
     is_drifting &= ~scales.is_logarithmic & ~inference.is_at_bound
     # Each Newton step takes a separated parameter about half a unit farther from zero.
     is_drifting &= 2 * np.abs(inference.point) > scales.units

@@ -1,8 +1,6 @@
 """The quadratic model of the mean log-likelihood from which the search proposes its moves."""
 
-import itertools
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -11,12 +9,12 @@ import scipy
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.measurement.matrices import (
     MatrixEstimate,
-    estimate_matrix,
     estimate_scalar,
 )
 from choiceledger.estimation.measurement.measurements import Measurement
 from choiceledger.estimation.measurement.tails import MeanEstimate, estimate_mean
 from choiceledger.estimation.search.newton import (
+    compute_diagonal_ridge,
     compute_step_penalty,
     compute_trusted_fraction,
     compute_whitening_ridge,
@@ -24,12 +22,15 @@ from choiceledger.estimation.search.newton import (
     solve_newton_step,
     whiten_axes,
 )
-from choiceledger.estimation.search.scaling import Scales
+from choiceledger.estimation.search.scaling import Mask, Scales
+from choiceledger.estimation.search.shrinkage import shrink_eigenvalues, shrink_gradient
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.radial_code import FloatArray
 
-# Powell's damping: one update may lower the curvature along a move to this fraction at most.
-_MIN_CURVATURE_RATIO = 0.3
+# A search that stops too early costs more than a round that only noise has caused.
+_DRIFT_LEVEL = 0.2
+# On the way to an optimum at infinity, a Newton step leaves 1 / e of a derivative.
+_MIN_STRAIGHT_RATIO = 0.6
 
 
 @dataclass(frozen=True)
@@ -43,36 +44,58 @@ class _Gradient:
 
 
 class Surrogate:
-    """Starts from one measured matrix, and learns from the first differences at each later move.
+    """Starts from one measured Hessian, and learns from the first differences at later moves.
 
     Attributes:
-        basis: whitens that Hessian. The later moves are measured in it.
+        origin: the measurement that has the Hessian.
+        basis: whitens that Hessian. The next move is measured in it.
+        radii: multiply the limits of each parameter's move.
+        hessian_norm: what `WhiteningBasis.hessian_norm` should be for the estimation.
         is_whitened: whether the Hessian's own basis already did, so that the Hessian is accurate.
     """
 
     def __init__(
-        self, scales: Scales, measurement: Measurement, basis_noise_factor: float = 1.0
+        self, scales: Scales, measurement: Measurement, previous: "Surrogate | None" = None
     ) -> None:
-        """basis_noise_factor is the spread of the eigenvalues that noise in the basis explains."""
-        self._scales, self._hessian_basis = scales, measurement.basis
-        self._hessian = hessian = _estimate_curvature(measurement)
+        self._hessian_basis, self.origin = measurement.basis, measurement
+        self._hessian = hessian = shrink_eigenvalues(measurement.negative_hessian)
         self._gradient = self._estimate_gradient(measurement)
+        self.radii: FloatArray = np.ones(len(scales.units))
+        if previous:
+            self.radii += self._find_straight_parameters(scales, previous) * (
+                2 * previous.radii - 1
+            )
+        self._scales = scales = replace(scales, units=scales.units * self.radii)
         ridge = compute_whitening_ridge(scales, measurement.basis, hessian)
-        self._matrix = hessian.floor_matrix(2) + ridge
+        # A rare choice can hide a parameter's residents just as a rare attribute does.
+        floor = TUNING.min_holder_ratio * hessian.unit_noise * (scales.atlas is None)
+        ridge += compute_diagonal_ridge(
+            scales,
+            measurement.basis,
+            hessian.floor_matrix() + ridge,
+            np.where(scales.is_logarithmic, 0.0, floor),
+        )
+        # Beside a chart's curved ridge, the gradient's noise adds to the Hessian's.
+        step_floor = TUNING.step_floor * (3 if scales.atlas else 1)
+        self._matrix = hessian.floor_matrix(step_floor / TUNING.basis_floor) + ridge
         self._matrix += self._gradient.score.compute_tail_products()[1] / 2
 
         ridge += compute_step_penalty(scales, measurement.basis, hessian, self._shrink_gradient())
         axes, values = whiten_axes(measurement.basis, hessian, ridge)
-        self.basis = _predict_norms(measurement, hessian, axes, self._gradient.score)
-        if "hessian" in measurement.releases:
-            self.basis = scale_scores(scales, self.basis, axes, np.diag(self.basis.score_scales**2))
+        basis = _predict_norms(
+            measurement, hessian, axes, self._gradient.score, scales.active_fraction
+        )
+        self.hessian_norm = basis.hessian_norm
+        # A Hessian that only steers is most precise with a low first knot.
+        norm = max(TUNING.search_knot_ratio * basis.hessian_norm, math.sqrt(len(axes)))
+        basis = replace(basis, hessian_norm=norm)
+        self.basis = scale_scores(scales, basis, axes, np.diag(basis.score_scales**2))
         ridged_values = hessian.values + np.diag(hessian.vectors.T @ ridge @ hessian.vectors)
-        # Noise alone spreads the eigenvalues by twice its relative size, in both directions.
-        noise_factor = math.exp(4 * hessian.compute_relative_errors().max())
-        noise_factor = max(noise_factor, basis_noise_factor)
+        resolutions = measurement.negative_hessian.resolutions
+        noise_factor = math.exp(2 * measurement.negative_hessian.compute_relative_errors().max())
         self.is_whitened = bool(
             values[-1] < TUNING.max_condition_number * noise_factor * values[0]
-            and all(hessian.resolutions < TUNING.max_hessian_error * ridged_values)
+            and all(resolutions < TUNING.max_hessian_error * ridged_values)
         )
 
     @property
@@ -80,10 +103,22 @@ class Surrogate:
         return self._gradient.measurement.centre
 
     @property
+    def gradient_noise(self) -> float:
+        """In the units of `WhiteningBasis.measure_distance`."""
+        return math.sqrt(self._gradient.score.mean.variance.mean())
+
+    @property
     def has_drift(self) -> bool:
         """Whether the gradient stands out of its noise."""
         squares = self._gradient.values**2 / self._gradient.variances
-        return bool(scipy.special.chdtrc(len(squares), squares.sum()) < TUNING.drift_level)
+        return bool(scipy.special.chdtrc(len(squares), squares.sum()) < _DRIFT_LEVEL)
+
+    def is_worse(self, measurement: Measurement) -> bool:
+        """Return whether the log-likelihood at measurement is significantly below the centre's."""
+        own = self._gradient.measurement
+        noise = math.hypot(measurement.loss_noise, own.loss_noise)
+        threshold = -float(scipy.special.ndtri(TUNING.drift_level)) * noise
+        return measurement.loss - max(own.loss, 0) > threshold
 
     def propose_point(self, is_shrunk: bool = True) -> FloatArray:
         """Return the model's maximum, within the bounds and the trust region.
@@ -95,10 +130,18 @@ class Surrogate:
         gradient = self._shrink_gradient() if is_shrunk else gradient
         matrix = self._matrix + compute_step_penalty(scales, basis, self._hessian, gradient)
         lowest = scales.compute_lowest_move(self.centre, is_rough=not self.is_whitened)
-        bounds = lowest - self.centre, scales.upper - self.centre
+        # A nest parameter divides utilities, so the curvature changes with its logarithm.
+        lowest = np.where(scales.is_nest, np.maximum(lowest, self.centre / 2), lowest)
+        limits = np.where(scales.is_logarithmic, TUNING.max_log_change, np.inf)
+        bounds = np.clip([lowest - self.centre, scales.upper - self.centre], -limits, limits)
         step = solve_newton_step(basis, matrix, gradient, *bounds)
         basis, score = self._gradient.measurement.basis, self._gradient.score
-        fraction = compute_trusted_fraction(scales, basis, score, np.diag(basis.score_scales), step)
+        # A long diary's loss is spread over its trips, even if its scores vary little.
+        trip_root = math.sqrt(scales.trip_count / scales.active_fraction)
+        score_axes = np.diag(basis.score_scales) / max(
+            trip_root / np.mean(basis.score_scales**2), 1
+        )
+        fraction = compute_trusted_fraction(scales, basis, score, score_axes, step)
         point = self.centre + fraction * step
         if not scales.atlas:
             return point
@@ -107,39 +150,42 @@ class Surrogate:
         return scales.atlas.project_move(self.centre, point, covariance)
 
     def add_measurement(self, measurement: Measurement) -> None:
-        """Correct the Hessian by BFGS, and move the centre unless the log-likelihood fell."""
-        self._gradient = self._update_matrix(self._gradient, self._estimate_gradient(measurement))
-
-    def add_earlier_moves(self, path: Iterable[Measurement]) -> None:
-        """Correct the matrix by BFGS along the moves between the measurements of path."""
-        for old, new in itertools.pairwise(map(self._estimate_gradient, path)):
-            self._update_matrix(old, new)
-
-    def _update_matrix(self, old: _Gradient, new: _Gradient) -> _Gradient:
-        """Return the gradient at whichever end of the move is not significantly worse."""
-        vectors, measurement = self._hessian.vectors, new.measurement
+        """Move the centre by a Kalman filter, or after a loss correct the Hessian by BFGS."""
+        old, new = self._gradient, self._estimate_gradient(measurement)
+        vectors, is_worse = self._hessian.vectors, self.is_worse(measurement)
         step = self._hessian_basis.convert_step(measurement.centre - old.measurement.centre)
         expected_change = self._matrix @ step
         predicted = old.values - vectors.T @ expected_change
         innovation, noise_variances = new.values - predicted, old.variances + new.variances
         # What noise cannot explain is the model's error.
         model_variances = max(np.mean(innovation**2 / noise_variances) - 1, 0) * noise_variances
-        weights = model_variances / (model_variances + noise_variances)
-        change = expected_change - vectors @ (weights**2 * innovation)
-
-        loss_noise = math.hypot(measurement.loss_noise, old.measurement.loss_noise)
-        threshold = -scipy.special.ndtri(TUNING.drift_level) * loss_noise
-        is_worse = measurement.loss - max(old.measurement.loss, 0) > threshold
-        if (curvature := step @ expected_change) > 0:
+        if not is_worse:
+            gains = 1 - new.variances / (noise_variances + model_variances)
+            values, variances = predicted + gains * innovation, gains * new.variances
+            self._gradient = replace(new, values=values, variances=variances)
+        elif (curvature := step @ expected_change) > 0:
+            weights = model_variances / (model_variances + noise_variances)
+            change = expected_change - vectors @ (weights**2 * innovation)
             # A move to the model's maximum loses only if the curvature is over twice the model's.
-            min_ratio = 2 if is_worse else _MIN_CURVATURE_RATIO
-            change += max(min_ratio - step @ change / curvature, 0) * expected_change
+            change += max(2 - step @ change / curvature, 0) * expected_change
             self._matrix += np.outer(change, change) / (step @ change)
             self._matrix -= np.outer(expected_change, expected_change) / curvature
-        if is_worse:
-            return old
-        gains = 1 - new.variances / (noise_variances + model_variances)
-        return replace(new, values=predicted + gains * innovation, variances=gains * new.variances)
+
+    def _find_straight_parameters(self, scales: Scales, previous: "Surrogate") -> Mask:
+        """Flag those whose derivative has hardly fallen over a move of much of their limit."""
+        (old, _), (new, noise) = previous._compute_derivatives(), self._compute_derivatives()
+        changes = (self.centre - previous.centre) / (scales.units * previous.radii)
+        is_straight: Mask = (
+            (changes * np.sign(old) > TUNING.max_drift)
+            & (new * np.sign(old) > np.maximum(_MIN_STRAIGHT_RATIO * np.abs(old), 3 * noise))
+            & ~scales.is_logarithmic
+        )
+        return is_straight
+
+    def _compute_derivatives(self) -> tuple[FloatArray, FloatArray]:
+        """Return the gradient in the fit's coordinates, and its noise."""
+        steps = self._hessian_basis.convert_step(np.eye(len(self.centre))) @ self._hessian.vectors
+        return steps @ self._gradient.values, np.sqrt(steps**2 @ self._gradient.variances)
 
     def _estimate_gradient(self, measurement: Measurement) -> _Gradient:
         basis, score = (
@@ -149,51 +195,38 @@ class Surrogate:
         directions = self._hessian_basis.axes @ self._hessian.vectors
         transform = basis.convert_step(directions.T) * basis.score_scales
         # Offline residents change the gradient between iterations, however small the noise.
-        variance = score.variance + 2**2 * measurement.absence_variance
+        # The bias bound is left out: clipping shortens a gradient, which only slows the search.
+        variance = score.mean.variance.mean() + 2**2 * measurement.absence_variance
         variances = variance * np.sum(transform**2, axis=1)
         return _Gradient(transform @ score.values, variances, score, measurement)
 
     def _shrink_gradient(self) -> FloatArray:
-        """Apply James-Stein shrinkage. Where noise hides the Hessian, also require significance."""
-        hessian, components = self._hessian, self._gradient.values
-        squares = components**2 / self._gradient.variances
-        is_resolved = hessian.resolutions < TUNING.max_hessian_error * np.abs(hessian.values)
-        threshold = scipy.special.chdtri(1, math.sqrt(TUNING.significance_level))
-        ratios = np.maximum(squares / threshold, is_resolved * squares.mean())
-        gradient: FloatArray = hessian.vectors @ (components * (1 - 1 / np.maximum(ratios, 1)))
-        return gradient
-
-
-def _estimate_curvature(measurement: Measurement) -> MatrixEstimate:
-    """Return the negative Hessian, or else the scores' covariance, which equals it near a fit."""
-    releases = measurement.releases
-    if "hessian" in releases:
-        return estimate_matrix(releases["hessian"], trusts_basis=True)
-    products = estimate_matrix(releases["score_outer_product"], trusts_basis=True)
-    roots = np.sqrt(products.floor_values())
-    mean = estimate_mean(releases["score"]).values @ products.vectors / roots
-    # The two releases clip differently, so the mean's square may exceed the products.
-    mean *= min(1, math.sqrt((1 - _MIN_CURVATURE_RATIO) / (mean @ mean)))
-    factor = 1 / (1 + math.sqrt(1 - mean @ mean))
-    centring = np.eye(len(mean)) - factor * np.outer(roots * mean, mean / roots)
-    return products.transform_matrix(centring)
+        return shrink_gradient(
+            self._scales,
+            self._hessian_basis,
+            self._matrix,
+            self._hessian.vectors @ self._gradient.values,
+            self._hessian.compose_matrix(self._gradient.variances),
+            TUNING.search_unit_count,
+            TUNING.min_signal_ratio,
+        )
 
 
 def _predict_norms(
-    measurement: Measurement, hessian: MatrixEstimate, axes: FloatArray, score: MeanEstimate
+    measurement: Measurement,
+    hessian: MatrixEstimate,
+    axes: FloatArray,
+    score: MeanEstimate,
+    active_fraction: float,
 ) -> WhiteningBasis:
     """Predict the norms of the residents' scores and Hessians along the newly whitened axes."""
-    if "hessian" not in measurement.releases:
-        return replace(measurement.basis, axes=axes, max_score_norm=score.max_norm)
-    size, magnitudes = len(axes), np.abs(hessian.values)
-    relative_norm, relative_variance = (
-        max(estimate_scalar(measurement.releases[name])) / magnitudes.sum()
-        for name in ("hessian_norm", "score_squared_norm")
-    )
+    releases, magnitudes = measurement.releases, np.abs(hessian.values)
+    variance = max(estimate_scalar(releases["score_squared_norm"])) / magnitudes.sum()
     # By the information identity, scores vary at least as much as the curvature implies.
-    score_scale = max(measurement.basis.score_scales[0] * math.sqrt(relative_variance), 1)
-    resolved_fraction = float(np.mean(magnitudes / hessian.floor_values(2)))
-    norm = resolved_fraction * max(relative_norm * size, math.sqrt(size))
+    score_scale = max(measurement.basis.score_scales[0] * math.sqrt(variance), 1)
+    floors = hessian.floor_values(2 / TUNING.basis_floor)
+    norm = max(estimate_scalar(releases["hessian_norm"])) / floors.mean() / active_fraction
+    norm = max(norm * float(np.mean(magnitudes / floors)) ** 0.5, math.sqrt(len(axes)))
     return WhiteningBasis(
-        axes, np.full(size, score_scale), norm, hessian.layer_count + 1, score.max_norm
+        axes, np.full(len(axes), score_scale), norm, hessian.layer_count + 1, score.max_norm
     )

@@ -7,6 +7,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.audit.verifier import ProgressCallback, Replay, get_incumbent
 from choiceledger.ledger.jobs.records import Job
 from choiceledger.ledger.state import LedgerState
+from choiceledger.queries.records import CANDIDATE_COUNT
 
 
 class QueryRecord(msgspec.Struct):
@@ -18,6 +19,8 @@ class QueryRecord(msgspec.Struct):
         unreachable_count: those on the remaining nodes.
         rho_units: the cost to each member of the cohort.
         minimum_charge_rho_units: the least that a member of any of the job's cohorts pays in all.
+        iteration_count: the iterations that shared the query, and its incumbent.
+        candidate_count: those of each iteration.
         move_count: the candidates that the step rule may accept. The others are probes.
         accepted: whether a candidate replaced the incumbent.
         parameters: the incumbent after the step.
@@ -35,6 +38,7 @@ class QueryRecord(msgspec.Struct):
     unreachable_count: int
     rho_units: int
     minimum_charge_rho_units: int
+    iteration_count: int
     candidate_count: int
     move_count: int
     temperature: float
@@ -140,7 +144,8 @@ def _describe_seal(job: Job, sealed_index: int) -> QueryRecord:
         unreachable_count=query.seal.unreachable_count,
         rho_units=plan.rho_units,
         minimum_charge_rho_units=job.minimum_charge_rho_units,
-        candidate_count=len(plan.get_candidates()),
+        iteration_count=plan.iteration_count,
+        candidate_count=min(len(plan.get_candidates()), CANDIDATE_COUNT),
         move_count=len(plan.moves),
         temperature=plan.temperature,
         diary_version=job.population.diary_version or None,

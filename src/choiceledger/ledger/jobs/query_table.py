@@ -45,7 +45,12 @@ from choiceledger.privacy.masked_vectors import (
     SESSIONS_INDEX,
     read_check_word,
 )
-from choiceledger.queries.records import CANDIDATE_COUNT, MAX_WORD_COUNT, QueryPlan
+from choiceledger.queries.records import (
+    MAX_JOINT_ITERATION_COUNT,
+    QueryPlan,
+    compute_word_limit,
+    count_candidates,
+)
 from choiceledger.queries.step_rule import decide_step
 
 # Up to format 4, a vector ended with its resident count and its cohort's checksum, both masked.
@@ -386,10 +391,11 @@ def is_well_formed(plan: QueryPlan, job: Job) -> bool:
     candidate_count, remainder = divmod(len(plan.candidates), max(1, candidate_size))
     return bool(
         plan.parameter_count == len(job.submission.parameter_names) > 0
-        and 1 <= candidate_count <= CANDIDATE_COUNT
+        and 1 <= plan.iteration_count <= MAX_JOINT_ITERATION_COUNT
+        and 1 <= candidate_count <= count_candidates(plan.iteration_count)
         and remainder == 0
         and np.isfinite(plan.get_candidates()).all()
-        and 1 <= plan.word_count <= MAX_WORD_COUNT
+        and 1 <= plan.word_count <= compute_word_limit(plan.iteration_count)
         and 0 < plan.clip_norm < math.inf
         and 0 <= plan.temperature < math.inf
         and all(

@@ -1,0 +1,43 @@
+# A Hessian with every move
+
+## Problem
+
+The search measured a Hessian, or steered by outer products, and then made up to five cheap moves. Traces against the pooled optimum showed that it crept.
+Distances are whitened norms; a sampling error is about 0.01 for `metro`.
+
+| Case | Distance after each move | Rounds; budget |
+|---|---|---|
+| `metro` | 4.9, 4.0, 3.2, 2.7, 2.2, 1.5, 0.76, 0.30, 0.09, 0.05 | 11; 13% |
+| `metro` at epsilon 0.18 | 4.9, 4.4, 3.4, 2.8, 2.5, 2.0, 1.4, 0.76, 0.47, 0.32, 0.24, 0.14 | 13; 27% |
+| Its plain logit | 5.3, 5.1, 4.8, 4.6, 4.2, ... 0.5 | 25; 22% |
+| London's logit, 5,891 households at epsilon 1.5 | 1.56, 1.54, 1.47, 1.45, ... 0.6 | 24; 33% |
+
+- The trust region divided a resident's loss among the trips only as far as the scores' variance showed repetition, so 150 trips counted as one.
+- One logarithmic coordinate at its limit shortened the whole move.
+- Outer products of long diaries overstate the curvature, and cost ten times the budget of a Hessian, whose norm is smaller.
+- Eigenvalues were floored at their noise, so a basis gained a factor of 2 to 4 a round on a condition number of 600.
+
+## Decision
+
+A Hessian is now [one query](joint-hessian-release.md), with the move and the score, so every round has one. Outer products and the moves between Hessians are gone; BFGS only corrects after a loss.
+
+| Part | Why |
+|---|---|
+| Eigenvalues without their mutual repulsion, floored at half of the noise | Against shrinkage toward the identity, London's slowest coefficient reached 65% of its value, not 54% |
+| A move's prior: about half a unit in each parameter | Without it, noise alone moved a rare choice's coefficient by a unit each round, and one nested fit in ten ended over 1.9 away; with it, 0.8 |
+| A ridge along every parameter that few residents inform | The same coefficient overshot, which hid its residents |
+| A parameter's limit doubles while its derivative does not fall | A constant 16 units from its start took 25 moves |
+| Limits as bounds of the step, and a trust region that grows with the root of the trips | See above |
+
+## What failed
+
+On London's logit, with 20 seeds each; the default's median distance was 0.49.
+
+| Variant | Distance |
+|---|---|
+| No shrinkage of the gradient | 0.85 |
+| Moves 1.4 times as long; momentum of 0.4; a push away from zero | 0.52; 0.59; 1.24 |
+| Gradients clipped at the first knot; at 0.6 of it | 0.62; 0.74 |
+| The next knot from the layers' traces instead of a released norm | Equal there, but indefinite Hessians have no trace, and a mixed logit of one trip each never arrived |
+
+Several step lengths in one iteration were not built. The probes of an iteration have one centre, so the best length is known only for the next round, whose own Hessian supersedes it.
