@@ -14,7 +14,8 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import collections
 import multiprocessing
-from dataclasses import dataclass, replace
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -24,32 +25,32 @@ import numpy as np
 
 from benchmarks.accuracy.coverage import summarize_coverage
 from benchmarks.accuracy.fits import select_eligible_rows
-from benchmarks.accuracy.harness import HarnessResult, InProcessNodes, ResampledNodes, run_job
+from benchmarks.accuracy.harness import HarnessResult, InProcessNodes, run_job
 from benchmarks.cases.populations import CASES
 from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.task import FitTask
+from choiceledger.likelihood import create_likelihood
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.intervals import INTERVAL_Z
-from choiceledger.simulation.synthetic.populations import generate_population
+from choiceledger.simulation.synthetic.populations import concatenate_diaries, generate_node
 from choiceledger.tasks.resident_vectors import warm_up
 
 LIFETIME_RHO = convert_epsilon_to_rho_units(3.0, DEFAULT_DELTA) * RHO_UNIT
 _MAX_DISTANCE, _MAX_WIDTH = 1.5, 2.0
+_MAX_POOLED_TRIP_COUNT = 5_000_000
 
 
 @dataclass(frozen=True)
 class Trial:
-    """copy_count above 1 repeats a smaller population, which is faster but has a lumpier tail."""
-
     case: str
     seed: int
     precision: float | None
     epsilon: float
     extended_precision: float | None
-    copy_count: int
     thread_count: int
     pooled_directory: Path
 
@@ -77,24 +78,54 @@ def sum_costs(result: HarnessResult) -> dict[str, float]:
     return costs
 
 
+def compute_one_step_fit(model, groups: list[Diaries], rows, truth: np.ndarray) -> list[np.ndarray]:
+    """Return the estimates and standard errors of one scoring step from the generating values.
+
+    That equals the pooled fit to within 1 / sqrt(residents) standard errors, and is far quicker.
+    """
+    step, size = 2.0**-10, len(truth)
+    centre = truth.astype(np.float32).astype(np.float64)
+
+    def compute_scores(diaries: Diaries) -> np.ndarray:
+        likelihood = create_likelihood(model, diaries, np.random.default_rng(0))
+        differences = [
+            likelihood.score_candidates(
+                np.vstack([centre, centre + sign * step * np.eye(size)]),
+                np.arange(diaries.resident_count),
+                32,
+                (0,) * (size + 1),
+                False,
+            ).differences[:, 1:]
+            for sign in (1, -1)
+        ]
+        return (differences[0] - differences[1]) / (2 * step)
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        scores = np.vstack(list(executor.map(compute_scores, groups)))[rows]
+    covariance = np.linalg.inv(scores.T @ scores)
+    return [centre + covariance @ scores.sum(axis=0), np.sqrt(np.diag(covariance))]
+
+
 def run_trial(trial: Trial) -> list[dict[str, Any]]:
     """Return the record of the fit, and that of its extension."""
-    spec, count = CASES[trial.case], trial.copy_count
-    sizes = {name: getattr(spec, name) // count for name in ("resident_count", "trip_count")}
-    spec = replace(spec, node_count=max(spec.node_count // count, 1), **sizes)
-    diaries, rows = generate_population(spec, trial.seed)[1], select_eligible_rows(spec, trial.seed)
-    model, task = parse_model(spec.model_text), FitTask(spec.model_text, precision=trial.precision)
+    spec = CASES[trial.case]
+    rows, model = select_eligible_rows(spec, trial.seed), parse_model(spec.model_text)
+    groups = [
+        concatenate_diaries([generate_node(spec, trial.seed, int(index))[1] for index in group])
+        for group in np.array_split(range(spec.node_count), max(spec.resident_count // 2000, 1))
+    ]
     truth = np.array([spec.truth[name] for name in model.parameter_names])
-    if not (path := trial.pooled_directory / f"{trial.case}-{count}-{trial.seed}.npy").exists():
-        pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=trial.thread_count)
+    if not (path := trial.pooled_directory / f"{trial.case}-{trial.seed}.npy").exists():
         path.parent.mkdir(parents=True, exist_ok=True)
-        np.save(path, [pooled.estimates, pooled.standard_errors / np.sqrt(count)])
+        if spec.trip_count > _MAX_POOLED_TRIP_COUNT:
+            np.save(path, compute_one_step_fit(model, groups, rows, truth))
+        else:
+            diaries, count = concatenate_diaries(groups), trial.thread_count
+            pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=count)
+            np.save(path, [pooled.estimates, pooled.standard_errors])
     optimum, errors = np.load(path)
-    if count > 1:
-        nodes, rows = ResampledNodes(task, diaries, rows.repeat(count), trial.seed), None
-        truth = optimum + errors * np.random.default_rng(trial.seed).normal(size=len(errors))
-    else:
-        nodes = InProcessNodes(task, [diaries], trial.seed)
+    task = FitTask(spec.model_text, precision=trial.precision)
+    nodes = InProcessNodes(task, groups, trial.seed)
 
     def run_fit(task: FitTask, seed: int) -> HarnessResult:
         return run_job(task, nodes, trial.epsilon, seed, rows=rows, thread_count=trial.thread_count)
@@ -147,7 +178,6 @@ def summarize_records(records: list[dict[str, Any]]) -> str:
 @click.option("--precision", default=1.5, help="0 spends the whole epsilon.")
 @click.option("--epsilon", default=3.0, help="The cap.")
 @click.option("--extend", "extended_precision", type=float, help="Then extend to this precision.")
-@click.option("--copies", "copy_count", default=1)
 @click.option("--pooled", "pooled_directory", type=Path, default="pooled-cache")
 def main(cases, seed_count, first_seed, precision, **settings) -> None:
     warm_up()

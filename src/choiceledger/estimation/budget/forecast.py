@@ -1,6 +1,7 @@
 """Predicts a fit's precision from public counts alone."""
 
 import math
+from dataclasses import replace
 
 import msgspec
 
@@ -66,6 +67,8 @@ def forecast_cost(task: FitTask, context: JobContext) -> int:
 def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     model = parse_model(task.model_text)
     size, has_derivatives = len(model.parameters), task.proposer == "newton"
+    if record := decode_record(task.base_record):
+        context = replace(context, rho_units=context.rho_units + record.spent_units)
     session = FitSession(model, context, model.start_values, has_derivatives=has_derivatives)
     sum_noise = session.unit_noise * context.resident_count
     variance = compute_noise_variance(session)
