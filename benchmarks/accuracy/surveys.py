@@ -39,6 +39,7 @@ from choiceledger.likelihood.kernel_evaluator import compile_kernels
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
+from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.tasks.registry import forecast_precision
 
 GROSS_ERROR_Z = 5
@@ -69,17 +70,17 @@ def select_diaries(name, respondents):
     return Diaries(offsets, {key.casefold(): trips[key].to_numpy(float) for key in trips})
 
 
-def compute_estimand(name, resident_count, epsilon):
+@cache
+def compute_estimand(name, resident_count, capped_count):
     """Return the capped optimum minus the plain one, in sampling standard errors."""
     survey, reference = load_specification(name)
     model, optimum = parse_model(survey.format_model()), np.asarray(reference.optimum)
     order = [list(reference.names).index(key) for key in model.parameter_names]
-    rho_units = convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
     pooled = fit_pooled(
         model,
         select_diaries(name, np.arange(reference.respondent_count)),
         start=optimum[order],
-        capped_fraction=count_capped_residents(rho_units, resident_count) / resident_count,
+        capped_fraction=capped_count / resident_count,
         thread_count=1,
     )
     shifts = pooled.estimates[np.argsort(order)] - optimum
@@ -97,36 +98,48 @@ def compute_value_of_time(name, values, covariance):
     return ratio.lower, ratio.upper
 
 
-def count_covering_ratios(records, shifts):
+def get_shifts(record):
+    """Return `compute_estimand` for the record's own count, which follows what the fit spent."""
+    return compute_estimand(record["name"], record["resident_count"], record["capped_count"])
+
+
+def count_covering_ratios(records):
     name, resident_count = records[0]["name"], records[0]["resident_count"]
     survey, reference = load_specification(name)
-    target = reference.optimum + shifts * reference.unit_errors / math.sqrt(resident_count)
     order = [
         reference.names.index(key) for key in parse_model(survey.format_model()).parameter_names
     ]
-    intervals = [item["value_of_time"] for item in records if item.get("value_of_time")]
-    if not intervals:
-        return {}
-    value = compute_value_of_time(name, target[order], np.diag(1e-9 * target[order]) ** 2)[0]
-    total = sum(lower <= value <= upper for lower, upper in intervals)
-    return {f"the value of time of {name} at {resident_count}": (total, len(intervals))}
+
+    def is_covered(record):
+        shifts = get_shifts(record) * reference.unit_errors / math.sqrt(resident_count)
+        target = (reference.optimum + shifts)[order]
+        lower, upper = record["value_of_time"]
+        return lower <= compute_value_of_time(name, target, np.diag(1e-9 * target) ** 2)[0] <= upper
+
+    flags = [is_covered(item) for item in records if item.get("value_of_time")]
+    key = f"the value of time of {name} at {resident_count}"
+    return {key: (sum(flags), len(flags))} if flags else {}
 
 
-def count_covering_fits(records, shifts):
+def count_covering_fits(records):
     name, resident_count = records[0]["name"], records[0]["resident_count"]
-    z = [(item["errors"] - shifts) / item["widths"] for item in records if item["converged"]]
-    totals = np.sum(np.abs(np.reshape(z, (-1, len(shifts)))) < INTERVAL_Z, axis=0)
-    pairs = zip(load_specification(name)[1].names, totals, strict=True)
+    names = load_specification(name)[1].names
+    z = [(x["errors"] - get_shifts(x)) / x["widths"] for x in records if x["converged"]]
+    totals = np.sum(np.abs(np.reshape(z, (-1, len(names)))) < INTERVAL_Z, axis=0)
+    pairs = zip(names, totals, strict=True)
     return {
         f"{key} of {name} at {resident_count}": (total, len(z)) for key, total in pairs
-    } | count_covering_ratios(records, shifts)
+    } | count_covering_ratios(records)
 
 
-def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides, proposer="surrogate"):
+def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides, settings):
+    """settings are fields of the task."""
     vars(TUNING).update(asdict(Tuning(**overrides)))
     survey, reference = load_specification(name)
-    task, count = FitTask(survey.format_model(), proposer=proposer), reference.respondent_count
+    task, count = FitTask(survey.format_model(), **settings), reference.respondent_count
     generator = np.random.default_rng(seed)
+    rho_units = convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
+    capped_count = count_capped_residents(rho_units, resident_count)
     if use_cluster:
         respondents = generator.integers(count, size=resident_count)
         job = fit_on_cluster(select_trips(name, respondents)[0], task.model_text, epsilon)
@@ -140,11 +153,13 @@ def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides, propo
         pairs = zip(result.parameters, result.standard_errors, strict=True)
         values = dict(zip(result.parameter_names, pairs, strict=True))
         forecast = forecast_precision(task, result.context)
+        capped_count = result.estimate.statistics.get("capped_resident_count", [capped_count])[0]
         record = {
             "converged": result.estimate.converged,
             "warnings": result.estimate.warnings,
             "step_count": len(result.steps),
             "spent_share": result.spent_share,
+            "rho": result.spent_share * rho_units * RHO_UNIT,
             "forecast": [forecast.standard_error_ratio, forecast.heavy_tail_error_ratio],
             "forecast_warnings": forecast.warnings,
         }
@@ -157,6 +172,7 @@ def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides, propo
         "name": name,
         "resident_count": resident_count,
         "seed": seed,
+        "capped_count": capped_count,
         "errors": ((estimates - reference.optimum) / sampling_errors).tolist(),
         "widths": (errors / sampling_errors).tolist(),
     }
@@ -180,6 +196,8 @@ def summarize_trials(records):
     error_ratio = compute_median(records, lambda item: np.sqrt(np.mean(np.square(item["errors"]))))
     summary = f"converged {len(converged):3}/{len(records)}, error ratio {error_ratio:5.2f}"
     summary += f", steps {np.mean([item['step_count'] for item in records]):.0f}"
+    if "rho" in records[0]:
+        summary += f", rho {compute_median(records, lambda item: item['rho']):.2g}"
     if converged:
         z = [np.abs(np.divide(item["errors"], item["widths"])) for item in converged]
         summary += f", width {compute_median(converged, lambda item: item['widths']):.2f}"
@@ -195,6 +213,7 @@ def summarize_trials(records):
 @click.option("--seeds", "seed_count", default=40)
 @click.option("--first-seed", default=0)
 @click.option("--epsilon", default=1.0)
+@click.option("--precision", type=float, help="Spend what this needs. --epsilon is then a cap.")
 @click.option("--proposer", type=click.Choice(["surrogate", "newton"]), default="surrogate")
 @click.option("--cluster", "use_cluster", is_flag=True, help="Start a local cluster for each fit.")
 @click.option("--processes", "process_count", default=os.cpu_count())
@@ -211,6 +230,7 @@ def main(
     seed_count,
     first_seed,
     epsilon,
+    precision,
     proposer,
     use_cluster,
     process_count,
@@ -221,14 +241,14 @@ def main(
     names, seeds = names or list(SURVEYS), range(first_seed, first_seed + seed_count)
     for name in names:
         load_specification(name)
-    counts = {}
+    counts, task_settings = {}, {"proposer": proposer, "precision": precision}
     with multiprocessing.get_context("fork").Pool(process_count) as pool:
         for ablation in ("", *ablations):
             settings = (item.split("=") for item in ablation.split(",") if item)
             overrides = {key: json.loads(value) for key, value in settings}
             for count in resident_counts:
                 trials = [
-                    (name, count, seed, epsilon, use_cluster, overrides, proposer)
+                    (name, count, seed, epsilon, use_cluster, overrides, task_settings)
                     for name in names
                     for seed in seeds
                 ]
@@ -236,8 +256,7 @@ def main(
                 for name in () if ablation else names:
                     selected = [item for item in records if item["name"] == name]
                     click.echo(f"{count:7} {name:32} {summarize_trials(selected)}")
-                    shifts = compute_estimand(name, count, epsilon)
-                    counts |= (coverages := count_covering_fits(selected, shifts))
+                    counts |= (coverages := count_covering_fits(selected))
                     if shares := [x / total for x, total in coverages.values() if total]:
                         text = f"covers the capped estimate {np.mean(shares):6.1%}"
                         click.echo(f"{'':40} {text}, at worst {min(shares):.0%}")
