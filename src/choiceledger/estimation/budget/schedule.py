@@ -22,9 +22,11 @@ LAST_MOVE_ATTEMPT_COUNT = 8
 # A reserve pays for new measurements if the population changes near the end. It raises the mean
 # variance by the first fraction, and is at most the second of the budget (journal/late-changes.md).
 _RESERVE_VARIANCE_FRACTION, _MAX_RESERVE_FRACTION = 0.04, 1 / 4
-# With a target precision: the most by which one round may raise the budget, and the multiple of the
-# cap from which a measured need ends the fit.
-MAX_BUDGET_GROWTH, UNAFFORDABLE_RATIO = 3.0, 1.5
+# With a target precision, the budget is at most this multiple of what is spent.
+MAX_BUDGET_GROWTH = 3.0
+# A need of the first multiple of the cap ends a fit, once it has spent the second. Earlier, the
+# allowance for a tail that noise hides overstates the need.
+_UNAFFORDABLE_RATIO, _MIN_DECIDING_FRACTION = 1.5, 1 / 12
 _MAX_OVERHEAD_RATIO = 4
 
 
@@ -147,14 +149,19 @@ class EstimationSchedule:
         """
         session, earlier_need = self._session, self._needed_budget
         self._needed_budget = compute_needed_budget(session, inference, precision, allocation)
-        if min(earlier_need, self._needed_budget) > UNAFFORDABLE_RATIO * session.cap_units:
+        if is_unaffordable(session, min(earlier_need, self._needed_budget)):
             return False
         need = min(earlier_need or math.inf, self._needed_budget)
-        need = min(need, MAX_BUDGET_GROWTH * session.context.rho_units)
+        need = min(need, MAX_BUDGET_GROWTH * session.spent_units)
         # A round needs some budget, however little the precision does.
         floor = session.spent_units + (session.spent_units - self._first_spent_units) / 8
         session.set_budget(max(need, floor / (1 - 2 * session.final_share), self._first_budget))
         return True
+
+
+def is_unaffordable(session: FitSession, needed_budget: float) -> bool:
+    is_known = session.spent_units > _MIN_DECIDING_FRACTION * session.cap_units
+    return is_known and needed_budget > _UNAFFORDABLE_RATIO * session.cap_units
 
 
 def compute_needed_budget(

@@ -8,8 +8,8 @@ from choiceledger.estimation.budget import targets
 from choiceledger.estimation.budget.allocation import Allocation
 from choiceledger.estimation.budget.schedule import (
     MAX_BUDGET_GROWTH,
-    UNAFFORDABLE_RATIO,
     compute_needed_budget,
+    is_unaffordable,
 )
 from choiceledger.estimation.inference.diagnostics import has_wrong_sign
 from choiceledger.estimation.measurement.rounds import Estimation
@@ -33,7 +33,7 @@ def prepare_repetition(session: FitSession, scales: Scales, estimation: Estimati
     if not precision or session.available_units < _MIN_ROUND_FRACTION * spent_units:
         return False
     need = compute_needed_budget(session, inference, precision, Allocation())
-    if need > UNAFFORDABLE_RATIO * session.cap_units:
+    if is_unaffordable(session, need):
         return False
     estimate = estimation.estimate
     is_failed = np.array([error is None for error in estimate.standard_errors])
