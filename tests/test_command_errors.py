@@ -22,7 +22,11 @@ def run_main(monkeypatch, capsys, tmp_path):
     ("command", "expected_status", "expected_cause"),
     [
         ("fitt", 2, "No such command 'fitt'"),
-        ("fit model.toml --purpose planning", 2, "'--epsilon'. (see `choiceledger fit --help`)"),
+        (
+            "validate base --purpose planning",
+            2,
+            "'--epsilon'. (see `choiceledger compare --help`)",
+        ),
         ("consortium issue authority", 2, "Choose from: operator, relay"),
         ("job list", 1, "no client configuration"),
         ("audit verify absent", 1, "absent: No such file or directory"),
