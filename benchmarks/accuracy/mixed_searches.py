@@ -66,20 +66,22 @@ def measure_job(task, diaries, rows, epsilon, seed):
 @click.option("--variants", "variant_count", default=200)
 @click.option("--diaries", "diary_count", default=4000)
 @click.option("--residents", "resident_count", default=400_000)
-@click.option("--fit-epsilon", default=0.2)
-@click.option("--epsilon", default=0.4)
+@click.option("--precision", default=1.5)
+@click.option("--epsilon", default=1.5, help="The cap.")
 @click.option("--checked", "checked_count", default=0, help="The members to fit by `pooled` too.")
 @click.option("--seed", default=0)
-def main(variant_count, diary_count, resident_count, fit_epsilon, epsilon, checked_count, seed):
+def main(variant_count, diary_count, resident_count, precision, epsilon, checked_count, seed):
     warm_up()
     spec = resize_population(PRESETS["metro"], diary_count, largest_node_ratio=1)
     diaries, rows = generate_population(spec, seed)[1], np.arange(resident_count) % diary_count
     fit, fit_rho, fit_seconds = measure_job(
-        FitTask(spec.model_text), diaries, rows, fit_epsilon, seed
+        FitTask(spec.model_text, precision=precision), diaries, rows, epsilon, seed
     )
     variants = expand_files({"metro": create_catalog_text()})
     indices = np.random.default_rng(seed).permutation(len(variants))[:variant_count]
-    task = SearchTask({variants[i].name: variants[i].model_text for i in indices}).resolve(None)
+    task = SearchTask(
+        {variants[i].name: variants[i].model_text for i in indices}, precision
+    ).resolve(None)
     job, rho, seconds = measure_job(task, diaries, rows, epsilon, seed)
     members = list(zip(task.list_members(), decode_results(job.estimate.members), strict=True))
     fit_errors = dict(zip(fit.parameter_names, fit.standard_errors, strict=True))
@@ -92,6 +94,11 @@ def main(variant_count, diary_count, resident_count, fit_epsilon, epsilon, check
         f"{len(ratios)} of {len(members)} converged, for the rho of {rho / fit_rho:.1f} fits and "
         f"the time of {seconds / fit_seconds:.1f}. Their median standard errors are "
         f"{np.median(ratios):.2f} times the fit's (worst {max(ratios):.2f})"
+    )
+    precisions = [x.estimate.statistics["precision"][0] for _, x in members if x.rank]
+    click.echo(
+        f"precision {np.median(precisions):.2f} (worst {max(precisions):.2f}); "
+        f"the fit's {fit.estimate.statistics['precision'][0]:.2f}"
     )
     scale, first_total = np.sqrt(diary_count / resident_count), None
     for member, result in members[:checked_count]:

@@ -26,6 +26,7 @@ from benchmarks.cases.catalogs import CATALOGS, convert_to_diaries, fit_logit
 from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
+from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.tasks.search.catalog import expand_files
 from choiceledger.tasks.search.record import SearchTask
@@ -147,7 +148,9 @@ def summarize_trials(trials):
 @click.option("--first-seed", default=0)
 def main(names, variant_count, resident_count, epsilon, seed_count, first_seed):
     for name in names or CATALOGS:
-        load_case(name, variant_count)
+        count = resident_count or load_case(name, variant_count)[1].resident_count
+        rho_units = convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
+        compute_capped_shifts(name, variant_count, count, rho_units)
         trial = functools.partial(run_trial, name, variant_count, resident_count, epsilon)
         with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
             trials = pool.map(trial, range(first_seed, first_seed + seed_count), 1)

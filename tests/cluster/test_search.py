@@ -70,3 +70,18 @@ def test_search_itself_and_unknown_members_are_refused_as_fits(cluster, search):
         cluster.client.validate(search.job_id, **BUDGET)
     with pytest.raises(ApiError, match=r"unknown job 'study\.5'"):
         cluster.client.get_job("study.5")
+
+
+def test_search_and_a_later_variant_spend_what_their_precision_needs(cluster):
+    client, options = cluster.client, {"purpose": PURPOSE, "precision": 1.5, "epsilon": 2000.0}
+    base = client.fit(MODEL_TEXT, **options)
+    search = client.search(CATALOG_TEXT, **options)
+    assert search.converged and search.job.rho_spent < 10 * base.job.rho_spent
+    text = MODEL_TEXT.replace("b_cost = {}\n", "").replace(" + b_cost * cost_drive", "")
+    variant = client.fit(text.replace(" + b_cost * cost_transit", ""), start_from=base, **options)
+    assert variant.converged and variant.statistics["reused_rho"].value > 0
+    assert variant.job.step < base.job.step
+    member = search.get_fit("model1-2")
+    for name, value in variant.estimates.items():
+        assert value == pytest.approx(member.estimates[name], abs=5 * member.standard_errors[name])
+    assert client.get_steps(variant.job_id)[-1].parameters == list(variant.estimates.values())

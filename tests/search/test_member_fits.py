@@ -3,11 +3,15 @@
 import numpy as np
 import pytest
 
-from benchmarks.cases.catalogs import convert_to_diaries, fit_logit
+from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.catalogs import Catalog, convert_to_diaries, fit_logit
+from benchmarks.cases.survey_corpus import Survey
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
 from choiceledger.tasks.registry import create_planner
 from choiceledger.tasks.search.record import SearchTask
+from choiceledger.tasks.search.results import decode_results
 from tests.search.panels import OPTIONS, create_catalog, generate_trips, run_search
 from tests.search.test_catalogs import MODEL_TEXT, NEST_OPTION, OPTIONAL_TEXT
 
@@ -127,3 +131,65 @@ def test_new_leader_rebuilds_the_same_search_from_the_steps():
         estimate, remaining_units = planner.record_result(step), step.remaining_rho_units
         incumbent = step.plan.get_candidates()[step.accepted_index].tobytes()
     assert estimate == job.estimate
+
+
+def test_search_spends_what_its_precision_needs():
+    trips = generate_trips()
+    task = SearchTask({"a": create_catalog(trips).format_text()}, precision=1.5).resolve(None)
+    job = run_job(task, convert_to_diaries(trips), 50.0, 0)
+    fit = run_job(
+        FitTask(task.unions[0].model_text, precision=1.5), convert_to_diaries(trips), 50.0, 0
+    )
+    members = list(zip(task.list_members(), decode_results(job.estimate.members), strict=True))
+    assert job.estimate.converged and job.spent_share < 5 * fit.spent_share < 1
+    ratios = []
+    for (member, result), oracle in zip(
+        members, fit_oracles(create_catalog(trips), members), strict=True
+    ):
+        errors = [oracle.standard_errors[name] for name in member.parameter_names]
+        ratios.append(np.median(np.divide(result.estimate.standard_errors, errors)))
+    assert 1.1 < np.median(ratios) < 1.65 and max(ratios) < 2
+
+
+def test_weighted_members_match_pooled_fits():
+    trips = generate_trips(1000).assign(weight=lambda trips: 1 + trips.resident_id % 4)
+    text = f'weight = "weight"\nmax_weight = 4\n{OPTIONAL_TEXT}'
+    _, members = run_search({"a": text}, trips, offline_fraction=0)
+    assert_members_match_pooled_fits(members, trips)
+
+
+def test_member_allows_for_the_extreme_residents_of_a_heavy_tailed_term():
+    """Without the time, the few very long trips decide the coefficient of the squared distance."""
+    generator, trips = np.random.default_rng(1), generate_trips(6000).copy()
+    trips["km"] = generator.lognormal(0, 0.9, len(trips))
+    utilities = [-0.3 * trips.km, -0.3 * trips.km - trips.cost_bus, 1 - np.sqrt(4 * trips.km)]
+    trips["choice"] = np.argmax(utilities + generator.gumbel(size=(3, len(trips))), axis=0)
+    terms = {
+        "drive": {"b_km": "km"},
+        "bus": {"asc_bus": "1", "b_km": "km", "b_cost": "cost_bus"},
+        "walk": {"asc_walk": "1", "b_root": "km ** 0.5", "b_square": "km ** 2"},
+    }
+    options = {"root": {"with": ((), {}), "without": (("b_root",), {})}}
+    files, scores = {"a": Catalog(Survey(trips, terms), options).format_text()}, []
+    for seed in range(4):
+        _, [_, (member, result)] = run_search(files, trips, 8.0, seed)
+        if all(result.estimate.standard_errors):
+            fraction = result.estimate.statistics["capped_resident_count"][0] / 6000
+            model, diaries = parse_model(member.model_text), convert_to_diaries(trips)
+            pooled = fit_pooled(model, diaries, capped_fraction=fraction, thread_count=1)
+            scores.append((result.values - pooled.estimates) / result.estimate.standard_errors)
+    assert len(scores) > 1 and np.abs(scores).max() < 3
+
+
+def test_differences_of_distant_models_cover_at_a_small_budget():
+    trips = generate_trips(6000, income_effect=-2)
+    catalog, flags = create_catalog(trips), []
+    for seed in range(4):
+        _, members = run_search({"a": catalog.format_text()}, trips, 2.0, seed, offline_fraction=0)
+        totals = [oracle.resident_log_likelihoods.sum() for oracle in fit_oracles(catalog, members)]
+        ranks = [(result.rank, total) for (_, result), total in zip(members, totals, strict=True)]
+        ranks = sorted((pair for pair in ranks if pair[0]), key=lambda pair: pair[0].rank)
+        for rank, total in ranks[1:]:
+            error = np.frombuffer(rank.difference_errors, "<f4")[0]
+            flags.append(abs(rank.difference - (total - ranks[0][1])) <= 1.96 * error)
+    assert len(flags) > 40 and np.mean(flags) > 0.85

@@ -12,7 +12,7 @@ from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import Task, check_weight_level
 from choiceledger.model.checks.redundancy import check_redundant_parameters
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import ColumnRange
+from choiceledger.queries.records import ColumnRange, Estimate
 
 _MAX_CODE_RANGE = 10
 
@@ -30,6 +30,7 @@ class FitTask(Task, frozen=True, tag="fit", omit_defaults=True):
         column_ranges: by `compute_name_key` of a name, if the model has a nonlinear term.
         precision: if given, the job's budget is a cap, and the fit spends what this needs.
         base_record: the `Estimate.record` of a fit of this model, from which this one continues.
+        base_model_text, base_estimate: if given, that fit's. This model is then only a restriction.
     """
 
     model_text: str
@@ -42,6 +43,8 @@ class FitTask(Task, frozen=True, tag="fit", omit_defaults=True):
     column_ranges: dict[str, ColumnRange] = {}
     precision: float | None = None
     base_record: bytes = b""
+    base_model_text: str = ""
+    base_estimate: Estimate | None = None
 
     def resolve(
         self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from choiceledger.cli.research.submission import follow_job, job_options, pass_client
+from choiceledger.cli.research.submission import follow_job, pass_client, precise_job_options
 
 if TYPE_CHECKING:
     from choiceledger.client.client import Client
@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 
 @click.command("search")
 @click.argument("models", nargs=-1, required=True, type=click.Path(path_type=Path))
-@job_options
+@precise_job_options
 @pass_client
 def search_command(client: "Client", as_json: bool, detach: bool, **options: Any) -> None:
     """Fit and rank MODELS, each a model file or a catalog of variants.

@@ -6,7 +6,7 @@ from choiceledger.api.jobs import SearchMember
 from choiceledger.client.reporting.formatting import Row, Table, format_number
 
 _FOOTNOTES = (
-    "Differences are from rank 1. The standard error is that of privacy noise, on one cohort.",
+    "Differences are from rank 1, on one cohort. The AIC and BIC have twice the standard error.",
     "A range of ranks is unresolved: the 95% intervals of the differences permit any of them.",
     "Each model is a fit with the ID under Job, as in `choiceledger job show ID`.",
 )

@@ -44,7 +44,7 @@ _UNSCALED = (
     "then give the parameter a scale or raise epsilon)"
 )
 AT_BOUND = "at a bound: {} (read its interval only up to the bound)"
-_SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the attributes)"
+SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the attributes)"
 _UNDEFINED = (
     "not converged: {} (about {:.1%} of the residents have an undefined utility at the last point; "
     "bound the parameters inside each log, sqrt or power so that its argument stays positive)"
@@ -88,7 +88,7 @@ def convert_inference(
         (is_on_ridge, _ON_RIDGE),
         (is_failed & ~scales.is_scale_known, _UNSCALED),
         (inference.is_at_bound & ~is_failed, AT_BOUND),
-        (is_sensitive, _SENSITIVE),
+        (is_sensitive, SENSITIVE),
     ]:
         if is_affected.any():
             warnings.append(

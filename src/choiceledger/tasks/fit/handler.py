@@ -17,8 +17,10 @@ from choiceledger.likelihood import create_likelihood
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import ModelError, parse_model
 from choiceledger.queries.records import JobContext, Planner
-from choiceledger.tasks.common.models import find_choice_trips, has_selection
+from choiceledger.tasks.common.models import find_choice_trips, has_selection, merge_column_names
 from choiceledger.tasks.handlers import Flags, TaskHandler, TaskKind, VectorSource
+from choiceledger.tasks.search.variant import VariantPlanner, forecast_variant_cost
+from choiceledger.tasks.search.vectors import SearchVectorSource
 
 MAX_ITERATION_COUNT = 10_000
 
@@ -38,7 +40,8 @@ class Fit(TaskHandler):
                 "give max_weight in the model file"
             )
         self.parameter_names = self._model.parameter_names
-        self.column_names = self._model.column_names
+        base_model = parse_model(task.base_model_text or task.model_text)
+        self.column_names = merge_column_names(self._model.column_names + base_model.column_names)
         self.selects_residents = has_selection(self._model) or task.can_omit_trips
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
@@ -46,17 +49,23 @@ class Fit(TaskHandler):
 
     def create_planner(self, context: JobContext, earlier_step_count: int = 0) -> Planner:
         task = self._task
+        if task.base_model_text:
+            return VariantPlanner(task, context)
         if task.iteration_count:
             iteration_count = max(task.iteration_count - earlier_step_count, 1)
             task = msgspec.structs.replace(task, iteration_count=iteration_count)
         return FitPlanner(task, context, keeps_record=True)
 
     def forecast_cost(self, context: JobContext) -> int:
+        if self._task.base_model_text:
+            return forecast_variant_cost(self._task)
         return forecast_cost(self._task, context)
 
     def create_vector_source(
         self, diaries: Diaries, generator: np.random.Generator
     ) -> VectorSource:
+        if self._task.base_model_text:
+            return SearchVectorSource([parse_model(self._task.base_model_text)], diaries, generator)
         if self._task.proposer != "newton":
             likelihood = create_likelihood(self._model, diaries, generator)
             has_classes = self._model.mixing == "discrete"

@@ -7,6 +7,7 @@ import numpy as np
 from choiceledger.estimation.inference.nonlinearity import widen_covariance
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession
+from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
@@ -25,6 +26,8 @@ class BaseFit:
         covariance: of the whole error in gradient. The next two are parts of it.
         hessian_error: the relative error of the Hessian along a typical direction.
         is_determined: whether each parameter has a standard error.
+        active_fractions: the fraction of the residents who determine each parameter.
+        capped_share: the share of the residents whose scores the fit aimed to shorten.
         changed_count: that of the fit's last step.
     """
 
@@ -40,6 +43,8 @@ class BaseFit:
     outage_covariance: FloatArray
     hessian_error: float
     is_determined: Mask
+    active_fractions: FloatArray
+    capped_share: float
     mean_weight: float
     changed_count: int
 
@@ -92,6 +97,10 @@ def create_base_fit(
         outage_covariance=compute_sandwich_covariance(to_axes, inference.outage_covariance),
         hessian_error=float(np.median(derivatives.negative_hessian.compute_relative_errors())),
         is_determined=np.isfinite(errors),
+        active_fractions=inference.active_fractions,
+        capped_share=TUNING.capped_share_ratio
+        * estimate.statistics["capped_resident_count"][0]
+        / count,
         mean_weight=session.mean_weight,
         changed_count=changed_count,
     )

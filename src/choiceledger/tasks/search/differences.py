@@ -8,25 +8,21 @@ journal/specification-search.md has the alternatives.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from choiceledger.estimation.session import Procedure
 from choiceledger.estimation.tuning import TUNING
-from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import MAX_WORD_COUNT, Move, StepResult
-from choiceledger.queries.step_rule import decide_step
-from choiceledger.tasks.common.norms import estimate_mean_norm
+from choiceledger.queries.records import MAX_WORD_COUNT, StepResult
+from choiceledger.tasks.common.norms import estimate_mean_norm, get_share_noise
 from choiceledger.tasks.search.base_fits import BaseFit
-from choiceledger.tasks.search.catalog import MAX_VARIANT_COUNT
-from choiceledger.tasks.search.members import MemberSearch
+from choiceledger.tasks.search.members import MemberSearch, Tail
 from choiceledger.tasks.search.session import SearchSession
 from choiceledger.tasks.search.statistics import MoveQuery, ScoreDifferences
 
@@ -35,17 +31,19 @@ _MAX_ROUND_COUNT = 8
 # Noise alone rejects a short move 15% of the time, and this many times once in 10**10 members.
 _LAST_MOVE_ATTEMPT_COUNT = 12
 # Of the base's variance: the most and the least that the differences aim to add to it.
-_MAX_ADDED_VARIANCE, _MIN_ADDED_VARIANCE = 0.1, 4e-4
+_MAX_ADDED_VARIANCE, _MIN_ADDED_VARIANCE = 0.04, 4e-4
 # The part of a difference's squared norm that is not linear in the member's offset.
 _NONLINEAR_FRACTION = 0.003
 # Of the scores, the variances and the curvatures together.
-_MIN_LAYER_COUNT, _MAX_LAYER_COUNT = 9, 16
+_MIN_LAYER_COUNT, _MAX_LAYER_COUNT = 9, 19
 # Of the scores' cost.
 _NORM_COST, _VARIATION_COST, _GAIN_COST = 0.1, 0.1, 0.05
 # Of a batch's remaining budget, for a round that only steers, and for one that may be the last.
 _STEERING_FRACTION, _FINAL_FRACTION = 0.15, 0.8
 # The variance of a round that only steers, over the target.
-_STEERING_VARIANCE_RATIO = 8
+_STEERING_VARIANCE_RATIO = 4
+# In standard deviations of a layer's noise, the residents whose variation a release may miss.
+_HIDDEN_NOISE_RATIO = 8
 # Up to this whitened distance, an incumbent shares its draws with the move.
 _MAX_ANCHOR_DISTANCE = 0.05
 # The root mean square change of a utility over which the curvature is not measured again.
@@ -59,31 +57,39 @@ def count_batches(member_count: int, size: int) -> int:
     return math.ceil(member_count / batch_size)
 
 
+def choose_target_variance(base: BaseFit, precision: float | None, min_fraction: float) -> float:
+    """Return what a member's differences may add to the variance of each axis.
+
+    With a precision, that is at least min_fraction of the base's, which may have exceeded its own.
+    """
+    variance = float(np.diag(base.covariance).mean())
+    if precision:
+        allowed = precision**2 * float(np.diag(base.sampling_covariance).mean()) - variance
+        return max(allowed, min_fraction * variance)
+    noise = float(np.diag(base.noise_covariance).mean())
+    return min(max(noise, _MIN_ADDED_VARIANCE * variance), _MAX_ADDED_VARIANCE * variance)
+
+
 def fit_members(
-    session: SearchSession, members: Sequence[MemberSearch], rho_units: float
-) -> Procedure[list[MemberSearch]]:
-    """Spend at most rho_units. Return the members whose estimate is now their incumbent."""
+    session: SearchSession,
+    members: Sequence[MemberSearch],
+    target_variance: float,
+    min_cost: float,
+    rho_units: float,
+) -> Procedure[None]:
+    """Move each member to its estimate, for at most rho_units."""
     base, floor_units = members[0].base, session.remaining_units - rho_units
     size = len(base.point)
-    variance, noise_variance = np.trace(base.covariance), np.trace(base.noise_covariance)
-    target = np.clip(noise_variance / variance, _MIN_ADDED_VARIANCE, _MAX_ADDED_VARIANCE)
     # A trip's Hessian times a unit offset has a norm of about the root of size.
-    rounds = _Rounds(session, base, target * variance / size, math.sqrt(size / base.trip_count))
-    pending = [member for member in members if member.error_variance > rounds.target_variance]
+    rounds = _Rounds(session, base, target_variance, min_cost, math.sqrt(size / base.trip_count))
+    pending = [member for member in members if member.error_variance > target_variance / 4]
     for count in range(count_batches(len(pending), size), 0, -1):
         batch, pending = pending[: len(pending) // count], pending[len(pending) // count :]
         yield from rounds.fit_batch(batch, (session.remaining_units - floor_units) / count)
-    converged = [
-        member
-        for member in members
-        if not member.is_distant
-        if member.extrapolation_variance < max(4 * variance / size, member.error_variance / 2)
-    ]
     for _ in range(_LAST_MOVE_ATTEMPT_COUNT):
-        if moving := [x for x in converged if (x.incumbent != x.optimum).any()]:
+        if moving := [x for x in members if x.has_arrived and not x.is_converged]:
             cost = min(session.spent_units / 2000, (session.remaining_units - floor_units) / 4)
             yield from rounds.test_moves(moving, [member.optimum for member in moving], cost)
-    return [member for member in converged if (member.incumbent == member.optimum).all()]
 
 
 @dataclass
@@ -92,6 +98,7 @@ class _Rounds:
 
     Attributes:
         target_variance: per axis, of a member's error from the differences.
+        min_cost: that of the scores in a batch's last round.
         norm_factor: a difference's typical norm over the length of its offset.
         cap_factor: the clip norm that explains a release's error, over that typical norm.
         knot_factor: likewise the first of five knots.
@@ -100,13 +107,15 @@ class _Rounds:
     session: SearchSession
     base: BaseFit
     target_variance: float
+    min_cost: float
     norm_factor: float
-    cap_factor: float = 3.0
+    cap_factor: float = 3.5
     knot_factor: float = 1.0
 
     def fit_batch(self, members: list[MemberSearch], rho_units: float) -> Procedure[None]:
         """A round only steers while the extrapolation from its points would add to the error."""
         floor_units, tolerance = self.session.remaining_units - rho_units, self.target_variance
+        member_count = len(members)
         for remaining_count in range(_MAX_ROUND_COUNT, 0, -1):
             points = [member.propose_move() for member in members]
             mixing = _choose_mixing(np.array([*map(MemberSearch.compute_offset, members, points)]))
@@ -117,16 +126,27 @@ class _Rounds:
             )
             affordable = (clip_norm * self.session.compute_noise(_FINAL_FRACTION * budget)) ** 2
             is_steering = remaining_count > 2 and extrapolation > max(tolerance / 2, affordable)
-            noise = math.sqrt(tolerance * (_STEERING_VARIANCE_RATIO if is_steering else 2 / 3))
+            # Earlier rounds count toward the target, and extrapolation takes a part of it.
+            known = tolerance / np.median([member.error_variance for member in members])
+            ratio = _STEERING_VARIANCE_RATIO if is_steering else 1 / max(4 / 3 - known, 1 / 3)
+            noise = math.sqrt(tolerance * ratio)
             fraction = _STEERING_FRACTION if is_steering else _FINAL_FRACTION
-            cost = min(self.session.compute_cost(clip_norm, noise), fraction * budget)
-            yield from self._run_round(members, points, mixing, max(cost, 1.0), is_steering)
+            # A cheaper release would be precise enough, but would cap too many residents.
+            min_cost = 0 if is_steering else self.min_cost * len(members) / member_count
+            cost = min(
+                max(self.session.compute_cost(clip_norm, noise), min_cost), fraction * budget
+            )
+            if is_steering and remaining_count == _MAX_ROUND_COUNT:
+                cost = min(cost, self.min_cost / 3)  # Its norms are only a forecast.
+            # A few remaining members say little about the next batch's norms.
+            rounds = self if len(members) == member_count else replace(self)
+            yield from rounds._run_round(members, points, mixing, max(cost, 1.0), is_steering)
             if not is_steering:
                 # Another round has only a quarter of this one's budget.
                 variances = [member.gradients[-1].noise_variance for member in members]
                 is_affordable = cost < fraction * budget / 4
                 tolerance = max(tolerance, 0 if is_affordable else 1.5 * max(variances))
-                members = [x for x in members if not self._is_finished(x, 1.5 * tolerance)]
+                members = [x for x in members if not self._is_finished(x, 1.25 * tolerance)]
             if not members:
                 return
 
@@ -163,19 +183,18 @@ class _Rounds:
             tuple(length < _MAX_ANCHOR_DISTANCE for length in lengths),
             differences,
         )
-        releases, result = yield from session.run_query(query)
-        sums = np.rint(QUANTIZED_NORM * result.sums[: len(members)]).astype(np.int64).tolist()
-        # In the units of a word, the cohort's sampling error and the noise.
-        amplitude = math.sqrt(gain_blocks[0].cost / sum(block.cost for block in query.blocks))
-        error = math.hypot(result.noise_stddev, amplitude * math.sqrt(result.cohort_size) / 8)
-        temperature = TUNING.temperature_ratio * error
-        for word_index, (member, point) in enumerate(zip(members, points, strict=True)):
-            moves = (Move(1, word_index, 1.0),)
-            plan = msgspec.structs.replace(result.plan, moves=moves, temperature=temperature)
-            step = session.step_count * MAX_VARIANT_COUNT + member.index
-            if decide_step(plan, sums, session.context.seed, step):
-                member.incumbent = point
-            member.is_overshooting = result.sums[word_index] < -2 * temperature
+        # In the units of a word, a gain's noise and the cohort's sampling error.
+        total_cost = sum(block.cost for block in query.blocks)
+        sampling_error = math.sqrt(gain_blocks[0].cost / total_cost / session.cohort_size) / 8
+        error = session.cohort_size * math.hypot(session.compute_noise(total_cost), sampling_error)
+        releases, result, is_accepted = yield from session.run_moves(
+            query,
+            TUNING.temperature_ratio * error,
+            members[0].coordinates.convert_to_parameters(points[0]),
+        )
+        for index, (member, point) in enumerate(zip(members, points, strict=True)):
+            member.incumbent = point if is_accepted[index] else member.incumbent
+            member.is_overshooting = result.sums[index] < -2 * result.plan.temperature
         return releases, result
 
     def _is_finished(self, member: MemberSearch, tolerance: float) -> bool:
@@ -213,22 +232,20 @@ class _Rounds:
                 releases.get("curvatures", releases["variances"]),
             )
         )
+        hidden_share = _HIDDEN_NOISE_RATIO * get_share_noise(releases["variances"])
         for index, member in enumerate(members):
             ratios = 1 + variances[index] / member.compute_score_variances(context.resident_count)
+            member.hidden_share = min(member.hidden_share, hidden_share)
             member.add_variation(points[index], ratios, curvatures[index] if flags[index] else None)
         release, norms = releases["scores"], releases["score_norm"]
-        scores = estimate_clipped_mean(release, norms, capped_share=session.capped_share)
+        scores = estimate_clipped_mean(release, norms, capped_share=base.capped_share)
         mean_norm = max(estimate_mean_norm(norms), release.knots[0] / 8)
         error = math.sqrt(np.mean(scores.error**2))
         self.norm_factor = mean_norm / mixing.norm
-        self.cap_factor = error / session.compute_noise(cost) / mean_norm
+        # A round with more budget detects more of the tail, and so has a higher cap.
+        cap_factor = error / session.compute_noise(cost) / mean_norm
+        self.cap_factor = max(cap_factor, self.cap_factor) if is_steering else cap_factor
         self.knot_factor = max(scores.cap / mean_norm / 4, 1.0)
-        # The residents beyond the last knot are taken to add as much as its layer does.
-        last_squares = release.layers[-1] ** 2 - 2 * release.noise[-1] ** 2
-        lost_variances = np.mean(
-            (mixing.inverse @ release.layers[-1].reshape(len(members), -1)) ** 2, 1
-        )
-        lost_variances *= max(last_squares.sum(), 0) / max(np.sum(release.layers[-1] ** 2), 1e-300)
         # Absent residents and departures affect a difference in proportion to its size.
         changed_share = (result.changed_count - base.changed_count) / result.eligible_count
         absence_factor = (
@@ -237,8 +254,11 @@ class _Rounds:
             + (1 / result.cohort_size - 1 / result.eligible_count)
         )
         rows, variances = _unmix_rows(scores, mixing.inverse)
+        tails = mixing.inverse @ _list_tail_errors(scores, release).reshape(-1, *rows.shape)
         for index, (member, point) in enumerate(zip(members, points, strict=True)):
-            member.add_gradient(point, rows[index], variances[index] + lost_variances[index])
+            loadings = np.kron(mixing.inverse[index], member.ridges)
+            tail = Tail(tails[:, index].T @ tails[:, index], scores.measure_biases(loadings))
+            member.add_gradient(point, rows[index], variances[index], tail)
             square = self.norm_factor**2 * np.mean(member.compute_offset(point) ** 2)
             member.absence_variance = float(2 * absence_factor * square)
 
@@ -251,7 +271,7 @@ class _Rounds:
         layer_count = min((MAX_WORD_COUNT - member_count) // (size + 1), _MAX_LAYER_COUNT)
         variation_count = max(layer_count // 4, 2)
         layer_count -= len(names) * variation_count
-        knot = self.knot_factor * norm / 2 ** max((layer_count - 5) // 2, 0)
+        knot = self.knot_factor * norm / 2 ** min(max(layer_count - 5, 0) // 2, 2)
         return [
             Block("scores", size, knot, cost, layer_count, is_weighted=True),
             Block("score_norm", 1, knot, _NORM_COST * cost, layer_count),
@@ -293,6 +313,17 @@ def _unmix_rows(mean: ClippedMean, inverse: FloatArray) -> tuple[FloatArray, Flo
     directions = inverse @ mean.direction.reshape(shape)
     variances = across * np.sum(inverse**2, axis=1) + (along - across) * np.mean(directions**2, 1)
     return inverse @ mean.values.reshape(shape), variances
+
+
+def _list_tail_errors(mean: ClippedMean, release: Release) -> FloatArray:
+    """Return, as rows, the errors from extreme residents that have a known direction.
+
+    They are the bias bound along the last detected layer, a detected excess over the cap, and the
+    residents beyond the last knot, who are taken to add as much as its layer does.
+    """
+    along, across = mean.directional_noise**2 + mean.directional_bias**2
+    last_layer = release.layers[-1] * (mean.layer_count == len(release.layers))
+    return np.array([math.sqrt(max(along - across, 0)) * mean.direction, mean.excess, last_layer])
 
 
 def _shrink_rows(rows: FloatArray, variances: FloatArray) -> FloatArray:

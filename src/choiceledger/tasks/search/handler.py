@@ -10,7 +10,7 @@ from choiceledger.queries.records import JobContext, Planner
 from choiceledger.tasks.common.models import merge_column_names
 from choiceledger.tasks.fit.handler import Fit
 from choiceledger.tasks.handlers import Flags, TaskHandler, TaskKind, VectorSource
-from choiceledger.tasks.search.planner import SearchPlanner
+from choiceledger.tasks.search.planner import SearchPlanner, forecast_search_cost
 from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.vectors import SearchVectorSource
 
@@ -27,6 +27,9 @@ class Search(TaskHandler):
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return functools.reduce(np.logical_and, (x.find_usable_trips(diaries) for x in self._fits))
+
+    def forecast_cost(self, context: JobContext) -> int:
+        return forecast_search_cost(self._task, context)
 
     def create_planner(self, context: JobContext, earlier_step_count: int = 0) -> Planner:
         return SearchPlanner(self._task, context, len(self.parameter_names))

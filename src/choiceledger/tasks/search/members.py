@@ -5,11 +5,13 @@ from dataclasses import dataclass, field
 from itertools import compress, pairwise
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import scipy
 
 from choiceledger.estimation.inference import diagnostics
 from choiceledger.estimation.inference.correlations import add_correlation_table
+from choiceledger.estimation.inference.nonlinearity import widen_covariance
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.measurement.matrices import pack_triangle
 from choiceledger.estimation.search.coordinates import Coordinates
@@ -28,14 +30,59 @@ _CURVATURE_SLOPE, _MIN_CURVATURE_CHANGE = 1.0, 0.03
 _AFFECTED_FRACTION = 1 / 4
 # A member whose curvature along a ridge changes by more than this needs a Hessian of its own.
 _MIN_CURVATURE_RATIO, _MAX_CURVATURE_RATIO = 0.6, 3.0
-# Of the Hessian along the member's steps, and of the scores' standard deviations.
-_NEGLIGIBLE_CHANGE = 0.1
+# Within these changes of the scores' variance, and of the Hessian along the member's steps, the
+# curvature along the ridges changed by under 8% (journal/specification-search.md).
+_ORDINARY_VARIANCE_RATIOS, _ORDINARY_CHANGE = (0.8, 1.6), 0.25
 # Added to the unit diagonal of the ridges' squared correlations.
 _RIDGE_REGULARIZATION = 0.03
 # A change of the gradient updates the Hessian if it is this many times its noise.
 _MIN_SECANT_RATIO = 10.0
+# Of the base's variance.
+_MAX_EXTRAPOLATION_RATIO = 4
+# A parameter that more of the residents determine does not depend on extreme ones.
+_MAX_HIDDEN_SHARE = 0.04
+# A member's median parameter is not its base's, so its precision varies around the base's.
+_PRECISION_TOLERANCE = 1.1
+_IMPRECISE = "precision {:g} not reached: the standard errors are {:.2g} times the non-private ones"
+_TOO_DISTANT = "not converged: {} (this model is far from its base; fit it on its own)"
+_APPROXIMATE = (
+    "far from its base model, so its standard errors are widened (raise epsilon, or fit it on its "
+    "own, for narrower ones)"
+)
+# The factor of those standard errors, for the curvature that was not measured.
+_DISTANT_ERROR_FACTOR = 1.3
 # The beginnings of the base's warnings that concern its members too.
 _SHARED_WARNINGS = "about ", "sensitive "
+
+
+@dataclass(frozen=True)
+class FittedPoint:
+    """The result of an ordinary fit or of a member's search.
+
+    Attributes:
+        union_values: values in the parameters of the union at union_index.
+        search, base: for a member's search, it and its base's fit.
+    """
+
+    values: FloatArray
+    estimate: Estimate
+    union_index: int
+    union_values: FloatArray
+    mean_weight: float
+    search: "MemberSearch | None" = None
+    base: "FittedPoint | None" = None
+
+
+class Tail(NamedTuple):
+    """The error of a difference from extreme residents, which lies along a few directions.
+
+    Attributes:
+        covariance: along the base's axes.
+        biases: along each of the member's ridges, as far as they stand out of the noise.
+    """
+
+    covariance: FloatArray
+    biases: FloatArray
 
 
 class _Gradient(NamedTuple):
@@ -44,6 +91,7 @@ class _Gradient(NamedTuple):
     offset: FloatArray
     values: FloatArray
     noise_variance: float
+    tail: Tail
 
 
 @dataclass
@@ -59,6 +107,7 @@ class MemberSearch:
         absence_variance: likewise, for the residents who were absent from their queries.
         variation_point: where the changes of the curvature and the scores' variance were measured.
         has_curvature: whether that included the curvature.
+        hidden_share: the share of the residents whose changes that release could not detect.
     """
 
     index: int
@@ -70,6 +119,7 @@ class MemberSearch:
     absence_variance: float = 0.0
     variation_point: FloatArray | None = None
     has_curvature: bool = False
+    hidden_share: float = _MAX_HIDDEN_SHARE
     is_overshooting: bool = False
     gradients: list[_Gradient] = field(default_factory=list)
 
@@ -91,7 +141,9 @@ class MemberSearch:
         self._basis = WhiteningBasis(np.linalg.inv(triangle), np.ones(len(triangle)), 1.0)
         self._hessian, self._variance_ratios = np.eye(size), np.ones(len(triangle))
         self._curvature_ratios, self._observed_change = np.ones(size), math.nan
-        self.gradients.append(_Gradient(np.zeros(size), base.gradient, 0.0))
+        self.ridges = compute_ridges(self._basis.axes) @ self.span.T
+        self._tail = Tail(np.zeros((size, size)), np.zeros(len(triangle)))
+        self.gradients.append(_Gradient(np.zeros(size), base.gradient, 0.0, self._tail))
         self.optimum = self._basis.axes @ self.span.T @ self._origin
         self._pool_gradients()
         self.incumbent = self.optimum
@@ -104,10 +156,22 @@ class MemberSearch:
         return self.has_curvature and bool(is_changed)
 
     @property
+    def has_arrived(self) -> bool:
+        """Whether the extrapolation to optimum is short enough for its error to be estimated."""
+        limit = _MAX_EXTRAPOLATION_RATIO * np.diag(self.base.covariance).mean()
+        return bool(self.extrapolation_variance < max(limit, self.error_variance / 2))
+
+    @property
+    def is_converged(self) -> bool:
+        return self.has_arrived and bool((self.incumbent == self.optimum).all())
+
+    @property
     def needs_curvature(self) -> bool:
         """Simulated second differences take three times as long, so they need a sign of change."""
-        change = max(np.abs(np.log(self._variance_ratios)).max() / 2, self._observed_change)
-        return self.model.mixing == "none" or bool(change > _NEGLIGIBLE_CHANGE)
+        ratios, (lower, upper) = self._variance_ratios, _ORDINARY_VARIANCE_RATIOS
+        is_changed = ratios.min() < lower or ratios.max() > upper
+        is_changed |= self._observed_change > _ORDINARY_CHANGE
+        return self.model.mixing == "none" or bool(is_changed)
 
     @property
     def expected_distance(self) -> float:
@@ -130,7 +194,7 @@ class MemberSearch:
 
     def compute_score_variances(self, resident_count: int) -> FloatArray:
         """Return those of the base's residents along this member's ridges, by slot."""
-        ridges, variances = compute_ridges(self._basis.axes) @ self.span.T, np.ones(len(self.span))
+        ridges, variances = self.ridges, np.ones(len(self.span))
         variances[self.slots] = np.vecdot(ridges @ self.base.sampling_covariance, ridges)
         return resident_count * variances
 
@@ -152,7 +216,7 @@ class MemberSearch:
         self.has_curvature = curvature_changes is not None
         if curvature_changes is None:
             curvature_changes = np.minimum(variance_ratios - 1, 0)
-        ridges = compute_ridges(self._basis.axes) @ self.span.T
+        ridges = self.ridges
         products = (ridges @ ridges.T) ** 2 + _RIDGE_REGULARIZATION * np.eye(len(ridges))
         self._curvature_ratios = (1 + curvature_changes[self.slots]).clip(1 / 8)
         weights = np.linalg.solve(products, np.log(self._curvature_ratios))
@@ -161,10 +225,12 @@ class MemberSearch:
         self._variance_ratios = variance_ratios[self.slots].clip(1 / 8)
         self.variation_point = point
 
-    def add_gradient(self, point: FloatArray, difference: FloatArray, variance: float) -> None:
+    def add_gradient(
+        self, point: FloatArray, difference: FloatArray, variance: float, tail: Tail
+    ) -> None:
         """Record the difference from the base's gradient at point, and its variance per axis."""
         previous, offset = self.gradients[-1], self.compute_offset(point)
-        self.gradients.append(_Gradient(offset, self.base.gradient + difference, variance))
+        self.gradients.append(_Gradient(offset, self.base.gradient + difference, variance, tail))
         step = offset - previous.offset
         change = previous.values - self.gradients[-1].values
         innovation = self.span.T @ (change - self._update_hessian(-1) @ step)
@@ -174,7 +240,28 @@ class MemberSearch:
             self._observed_change = math.sqrt(excess / (step @ step))
         self._pool_gradients()
 
-    def create_estimate(self, resident_count: int) -> Estimate:
+    def create_point(
+        self, root: FittedPoint, resident_count: int, precision: float | None
+    ) -> FittedPoint:
+        """root is the base's own result."""
+        estimate = diagnostics.create_failed_estimate(self.model, _TOO_DISTANT)
+        if self.is_converged:
+            estimate = self._create_estimate(resident_count)
+            ratio = estimate.statistics["precision"][0]
+            if precision and ratio > _PRECISION_TOLERANCE * precision:
+                warnings = (*estimate.warnings, _IMPRECISE.format(precision, ratio))
+                estimate = msgspec.structs.replace(estimate, warnings=warnings)
+        return FittedPoint(
+            self.coordinates.convert_to_parameters(self.incumbent),
+            estimate,
+            root.union_index,
+            self.base.subspace.embedding @ self.convert_to_base(self.incumbent),
+            root.mean_weight,
+            self,
+            root,
+        )
+
+    def _create_estimate(self, resident_count: int) -> Estimate:
         """Return the result at optimum, without log-likelihoods."""
         base, model = self.base, self.model
         inverse = np.linalg.inv(self.span.T @ self._hessian @ self.span)
@@ -186,6 +273,13 @@ class MemberSearch:
         own_variance = self.error_variance + self.absence_variance
         noise = base.noise_covariance + own_variance * np.eye(len(base.point))
         covariance = sampling + compute_sandwich_covariance(loadings, noise)
+        tail_covariance = compute_sandwich_covariance(loadings, self._tail.covariance)
+        hidden_errors = self._shifts * self._measure_hidden_changes().clip(max=1) / 2
+        is_sensitive = np.diag(tail_covariance) + hidden_errors**2 > np.diag(covariance)
+        biases = np.hypot(self._tail.biases * np.linalg.norm(loadings, axis=1), hidden_errors)
+        covariance += tail_covariance
+        covariance = widen_covariance(covariance, np.sqrt(1 + biases**2 / np.diag(covariance)))
+        covariance *= _DISTANT_ERROR_FACTOR**2 if self.is_distant else 1
         errors = np.sqrt(np.diag(covariance))
         half_widths = INTERVAL_Z * np.minimum(errors, self._units)
         derivatives = self.coordinates.compute_secants(self.optimum, half_widths)
@@ -199,10 +293,12 @@ class MemberSearch:
             for flags, template in (
                 (is_undetermined, diagnostics.UNIDENTIFIED),
                 (is_at_bound & ~is_undetermined, diagnostics.AT_BOUND),
+                (is_sensitive & ~is_undetermined, diagnostics.SENSITIVE),
             )
             if flags.any()
         ]
         warnings += [x for x in base.estimate.warnings if x.startswith(_SHARED_WARNINGS)]
+        warnings += [_APPROXIMATE] * self.is_distant
         products = np.outer(derivatives, derivatives)
         inverse_hessian = compute_sandwich_covariance(self._basis.axes, inverse) / resident_count
         estimate = Estimate(
@@ -213,6 +309,7 @@ class MemberSearch:
             ),
             covariance=pack_triangle(products * covariance),
             warnings=tuple(warnings),
+            statistics={"precision": (float(np.median(errors / np.sqrt(np.diag(sampling)))), 0.0)},
             estimand=base.estimate.estimand,
             outage_covariance=pack_triangle(products * outage) if outage.any() else b"",
             quadratic=base.estimate.quadratic
@@ -228,13 +325,36 @@ class MemberSearch:
     def forecast_extrapolation(self, distance: float) -> float:
         """Return the variance per axis from carrying a gradient over a whitened distance."""
         base = self.base
-        change = 1.5 * self._observed_change
+        # The first step shows the mean change along its path, which is below that at its end.
+        change = self._observed_change * (1.5 if len(self.gradients) == 2 else 1)
         if math.isnan(change):
             change = self._forecast_change(self.compute_offset(self.optimum))
         change = min(max(change, _MIN_CURVATURE_CHANGE), 1)
         return (
             distance**2 * (base.hessian_error**2 + change**2 / _AFFECTED_FRACTION) / len(base.point)
         )
+
+    @property
+    def _shifts(self) -> FloatArray:
+        """The change of each parameter from its value in the base."""
+        weights = self.embedding / self.base.scales.units[:, None]
+        shifts: FloatArray = (
+            self.optimum - np.linalg.lstsq(weights, self.base.point / self.base.scales.units)[0]
+        )
+        return shifts
+
+    def _measure_hidden_changes(self) -> FloatArray:
+        """Return by how much each shift changes the utilities of residents too few to measure.
+
+        Their scores and curvatures are capped, so the measured differences may lack them.
+        """
+        base = self.base
+        fractions = base.active_fractions[self.slots]
+        curvatures = np.sum(np.linalg.inv(self._basis.axes) ** 2, axis=0)
+        # A trip has a curvature of about a fifth per squared unit of utility.
+        changes = np.abs(self._shifts) * np.sqrt(5 * curvatures / (fractions * base.trip_count))
+        hidden: FloatArray = changes / (1 + (fractions / self.hidden_share) ** 2)
+        return hidden
 
     def _forecast_change(self, offset: FloatArray) -> float:
         """A short step may still change the utilities of the few who have an attribute by much."""
@@ -259,7 +379,8 @@ class MemberSearch:
 
     def _pool_gradients(self) -> None:
         """Weight each gradient by its noise and by its distance from the last one's optimum."""
-        offsets, values, noise_variances = map(np.array, zip(*self.gradients, strict=True))
+        *columns, tails = zip(*self.gradients, strict=True)
+        offsets, values, noise_variances = map(np.array, columns)
         matrix = self._update_hessian()
         intercepts, weights = values + offsets @ matrix, np.eye(len(offsets))[-1]
         for _ in range(2):
@@ -276,5 +397,6 @@ class MemberSearch:
             extrapolations = np.array([*map(self.forecast_extrapolation, distances)])
             self.extrapolation_variance = float(weights @ np.sqrt(extrapolations)) ** 2
             self.error_variance = weights**2 @ noise_variances + self.extrapolation_variance
+            self._tail = Tail(*(np.tensordot(weights, x, 1) for x in zip(*tails, strict=True)))
             weights = 1 / (noise_variances + extrapolations + 1e-300)
             weights /= weights.sum()

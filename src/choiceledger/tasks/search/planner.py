@@ -2,12 +2,14 @@
 
 import logging
 import math
+from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
+from choiceledger.estimation.budget.forecast import forecast_cost
 from choiceledger.estimation.inference import diagnostics
 from choiceledger.estimation.session import Procedure
 from choiceledger.estimation.task import FitTask
@@ -15,9 +17,9 @@ from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, JobContext, QueryPlan, StepResult
-from choiceledger.tasks.search.differences import count_batches, fit_members
-from choiceledger.tasks.search.members import MemberSearch
-from choiceledger.tasks.search.ranking import FittedPoint, rank_members
+from choiceledger.tasks.search.differences import choose_target_variance, count_batches, fit_members
+from choiceledger.tasks.search.members import FittedPoint, MemberSearch
+from choiceledger.tasks.search.ranking import rank_members
 from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.results import MemberResult
 from choiceledger.tasks.search.session import SearchSession
@@ -26,11 +28,19 @@ from choiceledger.tasks.search.unions import find_embedding
 
 logger = logging.getLogger(__name__)
 
-# Of what the fits cost.
-_RANKING_COST = 0.04
 # Of a base fit's cost, for one batch of differences. Several cost the root of their number more.
 _BATCH_COST = 0.3
+# The least, so that a batch detects about as few extreme residents as its base does.
+_MIN_BATCH_COST = 0.15
+# A batch of fewer members spans fewer directions, and costs less.
+_FULL_BATCH_SIZE = 8
+# Of the fits' cost: what is reserved for the ranking, and the most that it spends.
+_MIN_RANKING_COST, MAX_RANKING_COST = 0.04, 0.08
 _MAX_PROGRESS = 0.99
+_ESTIMAND = (
+    "the differences between the models' maximum log-likelihoods on one cohort, with the influence "
+    "of the most extreme residents capped"
+)
 _NOT_FITTED = "not converged: {} (the search ended before this model was fitted; raise epsilon)"
 _BASE_FAILED = "not converged: {} (the fit of its base model gave no standard errors: "
 
@@ -40,33 +50,51 @@ class _Group:
     """An ordinary fit, and the members that are restrictions of its model.
 
     Attributes:
-        own_index: the member whose model that is, if there is no other.
+        own_index: the member whose model that is, if there is one.
     """
 
     task: FitTask
-    subspace: Subspace
+    union_index: int
     member_indices: list[int]
     own_index: int | None = None
 
     @property
     def cost(self) -> float:
-        """In ordinary fits."""
-        size = self.subspace.embedding.shape[1]
-        return 1 + _BATCH_COST * math.sqrt(count_batches(len(self.member_indices), size))
+        """That of the whole group, over that of its ordinary fit."""
+        size, count = len(parse_model(self.task.model_text).parameters), len(self.member_indices)
+        batch_count = min(count_batches(count, size), count / _FULL_BATCH_SIZE)
+        return 1 + _BATCH_COST * math.sqrt(batch_count)
+
+    def create_task(self, precision: float | None) -> FitTask:
+        """The ordinary fit gets its part of the noise that precision allows."""
+        precision = precision and math.sqrt(1 + (precision**2 - 1) / self.cost)
+        return msgspec.structs.replace(self.task, precision=precision)
 
 
-class SearchPlanner:
-    """Drives the search with the recorded results."""
+def _list_groups(task: SearchTask) -> list[_Group]:
+    groups, members = [], task.list_members()
+    for union_index, union in enumerate(task.unions):
+        indices = [index for index, x in enumerate(members) if x.union_index == union_index]
+        if len(indices) > 1 and not parse_model(union.model_text).nonlinear_names:
+            groups.append(_Group(union, union_index, indices))
+        else:
+            tasks = (task.create_member_task(members[index]) for index in indices)
+            groups += [_Group(x, union_index, [], i) for i, x in zip(indices, tasks, strict=True)]
+    return groups
 
-    def __init__(self, task: SearchTask, context: JobContext, parameter_count: int) -> None:
-        self._task, self._members = task, task.list_members()
-        self._models = [parse_model(member.model_text) for member in self._members]
-        self._session = SearchSession(context, np.zeros(parameter_count))
-        self._fits: dict[int, FittedPoint] = {}
-        self._results: dict[int, MemberResult] = {}
-        self._progress = 0.0
-        self._procedure = self._run_search()
-        self._plan = next(self._procedure)
+
+def forecast_search_cost(task: SearchTask, context: JobContext) -> int:
+    groups = _list_groups(task)
+    units = sum(x.cost * forecast_cost(x.create_task(task.precision), context) for x in groups)
+    return math.ceil(units * (1 + _MIN_RANKING_COST)) if task.precision else context.rho_units
+
+
+class ProcedurePlanner(ABC):
+    """Drives a procedure of a SearchSession with the recorded results."""
+
+    def __init__(self, session: SearchSession, procedure: Procedure[None]) -> None:
+        self._session, self._procedure = session, procedure
+        self._plan, self._progress = next(procedure), 0.0
 
     def propose_query(self, remaining_rho_units: int) -> QueryPlan:
         rho_units = min(self._plan.rho_units, remaining_rho_units)
@@ -90,48 +118,63 @@ class SearchPlanner:
             return self._create_estimate(warning)
         if result.remaining_rho_units == 0:
             return self._create_estimate("the budget ran out before the ranking; raise epsilon")
-        # The steps' number is unknown, so each takes a fixed part of the way to the next members.
-        done = len(self._fits) / len(self._members)
-        self._progress = max(self._progress + (1 - self._progress) / 200, min(done, _MAX_PROGRESS))
-        return Estimate(min(self._progress, _MAX_PROGRESS))
+        self._progress = min(self._advance_progress(self._progress), _MAX_PROGRESS)
+        return Estimate(self._progress)
+
+    @abstractmethod
+    def _advance_progress(self, progress: float) -> float: ...
+
+    @abstractmethod
+    def _create_estimate(self, *warnings: str) -> Estimate:
+        """Return the last estimate. warnings say why the procedure was cut short, if it was."""
+
+
+class SearchPlanner(ProcedurePlanner):
+    def __init__(self, task: SearchTask, context: JobContext, parameter_count: int) -> None:
+        self._task, self._members = task, task.list_members()
+        self._models = [parse_model(member.model_text) for member in self._members]
+        self._fits: dict[int, FittedPoint] = {}
+        self._results: dict[int, MemberResult] = {}
+        super().__init__(SearchSession(context, np.zeros(parameter_count)), self._run_search())
+
+    def _advance_progress(self, progress: float) -> float:
+        """The number of steps is unknown, so each goes a fixed part of the way to the end."""
+        return max(progress + (1 - progress) / 200, len(self._fits) / len(self._members))
 
     def _run_search(self) -> Procedure[None]:
-        session, groups = self._session, []
-        for union_index, union in enumerate(self._task.unions):
-            indices = [i for i, x in enumerate(self._members) if x.union_index == union_index]
-            model = parse_model(union.model_text)
-            if len(indices) == 1 or model.nonlinear_names:
-                groups += [self._create_own_group(index) for index in indices]
-            else:
-                subspace = Subspace(union_index, np.eye(len(model.parameters)))
-                groups.append(_Group(union, subspace, indices))
+        session, groups = self._session, _list_groups(self._task)
+        reserved_units = _MIN_RANKING_COST / (1 + _MIN_RANKING_COST) * session.remaining_units
         while groups:
-            budget = session.remaining_units - _RANKING_COST * session.context.rho_units / 2
-            budget = max(budget / (1 + _RANKING_COST / 2), session.remaining_units / 2)
+            budget = max(session.remaining_units - reserved_units, session.remaining_units / 2)
             budget *= groups[0].cost / sum(group.cost for group in groups)
-            distant_indices = yield from self._fit_group(groups.pop(0), budget)
-            groups += self._regroup_members(distant_indices)
+            groups += yield from self._fit_group(groups.pop(0), budget)
         indices = [index for index, fit in sorted(self._fits.items()) if _is_usable(fit.estimate)]
         if indices:
-            cost = min(session.remaining_units, 2 * _RANKING_COST * session.spent_units)
+            cost = min(session.remaining_units, MAX_RANKING_COST * session.spent_units)
             fits = [self._fits[index] for index in indices]
             estimates, ranks = yield from rank_members(session, fits, cost)
             for index, fit, estimate, rank in zip(indices, fits, estimates, ranks, strict=True):
                 self._results[index] = MemberResult(tuple(fit.values.tolist()), estimate, rank)
 
-    def _fit_group(self, group: _Group, rho_units: float) -> Procedure[list[int]]:
-        """Return the members that are too distant for the group's base."""
-        session, subspace = self._session, group.subspace
-        floor_units = session.remaining_units - rho_units
-        values, estimate, base, mean_weight = yield from session.run_fit(
-            group.task, subspace, rho_units / group.cost
+    def _fit_group(self, group: _Group, rho_units: float) -> Procedure[list[_Group]]:
+        """Return the groups of the members that are too distant for this one's base."""
+        session, precision = self._session, self._task.precision
+        first_units, floor_units = session.remaining_units, session.remaining_units - rho_units
+        union = parse_model(self._task.unions[group.union_index].model_text)
+        embedding = np.eye(len(union.parameters))
+        if group.own_index is not None:
+            embedding = self._embed_member(union, group.own_index)
+        task = group.create_task(precision)
+        root, base = yield from session.run_fit(
+            task,
+            Subspace(group.union_index, embedding),
+            rho_units / group.cost,
         )
-        union_values = subspace.embedding @ values
-        root = FittedPoint(values, estimate, subspace.union_index, union_values, mean_weight)
+        base_units = first_units - session.remaining_units
         if group.own_index is not None:
             self._fits[group.own_index] = root
         if base is None:
-            template = f"{_BASE_FAILED}{'; '.join(estimate.warnings)})"
+            template = f"{_BASE_FAILED}{'; '.join(root.estimate.warnings)})"
             for index in group.member_indices:
                 failure = diagnostics.create_failed_estimate(self._models[index], template)
                 self._results[index] = MemberResult((), failure)
@@ -141,38 +184,39 @@ class SearchPlanner:
             MemberSearch(index, self._models[index], base, self._embed_member(base.model, index))
             for index in group.member_indices
         ]
-        rho_units = session.remaining_units - floor_units
-        for search in (yield from fit_members(session, searches, rho_units)):
-            self._fits[search.index] = FittedPoint(
-                search.coordinates.convert_to_parameters(search.incumbent),
-                search.create_estimate(session.context.resident_count),
-                subspace.union_index,
-                subspace.embedding @ search.convert_to_base(search.incumbent),
-                mean_weight,
-                search,
-                root,
-            )
-        return [index for index in group.member_indices if index not in self._fits]
+        planned_fraction = ((precision or 1) / (task.precision or 1)) ** 2 - 1
+        target_variance = choose_target_variance(base, precision, 2 / 3 * planned_fraction)
+        yield from fit_members(
+            session,
+            searches,
+            target_variance,
+            _MIN_BATCH_COST * base_units,
+            session.remaining_units - floor_units,
+        )
+        distant_indices = [x.index for x in searches if x.is_distant or not x.is_converged]
+        groups = self._regroup_members(distant_indices, group.union_index)
+        # A fit of its own must not be much noisier than the member is now.
+        noise_fraction = np.trace(base.noise_covariance) / np.trace(base.covariance)
+        needed_units = noise_fraction * base_units * sum(item.cost for item in groups)
+        is_affordable = needed_units < session.remaining_units - floor_units
+        for search in searches:
+            if not (is_affordable and search.index in distant_indices):
+                self._fits[search.index] = search.create_point(
+                    root, session.context.resident_count, precision
+                )
+        return groups if is_affordable else []
 
-    def _regroup_members(self, indices: list[int]) -> list[_Group]:
+    def _regroup_members(self, indices: list[int], union_index: int) -> list[_Group]:
         """Make the largest of the members a base for its restrictions, until none is left."""
-        groups = []
-        indices = sorted(indices, key=lambda index: -len(self._models[index].parameters))
+        groups, models = [], self._models
+        indices = sorted(indices, key=lambda index: -len(models[index].parameters))
         while indices:
             first, *indices = indices
-            model = self._models[first]
-            groups.append(group := self._create_own_group(first))
-            group.member_indices.extend(
-                index for index in indices if find_embedding(model, self._models[index]) is not None
-            )
-            indices = [index for index in indices if index not in group.member_indices]
+            others = [x for x in indices if find_embedding(models[first], models[x]) is not None]
+            task = self._task.create_member_task(self._members[first])
+            groups.append(_Group(task, union_index, others, first))
+            indices = [index for index in indices if index not in others]
         return groups
-
-    def _create_own_group(self, index: int) -> _Group:
-        member = self._members[index]
-        union = parse_model(self._task.unions[member.union_index].model_text)
-        subspace = Subspace(member.union_index, self._embed_member(union, index))
-        return _Group(self._task.create_member_task(member), subspace, [], index)
 
     def _embed_member(self, model: Model, index: int) -> FloatArray:
         embedding = find_embedding(model, self._models[index])
@@ -190,7 +234,11 @@ class SearchPlanner:
         if failed_count:
             warnings += (f"{failed_count} of {len(results)} models did not converge",)
         return Estimate(
-            1.0, not warnings, warnings=warnings, members=msgspec.msgpack.encode(results)
+            1.0,
+            not warnings,
+            warnings=warnings,
+            members=msgspec.msgpack.encode(results),
+            estimand=_ESTIMAND,
         )
 
 

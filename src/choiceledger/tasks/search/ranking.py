@@ -7,7 +7,6 @@ Members of one base share most of that error, so their shortfalls are strongly c
 import itertools
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 
 import msgspec
 import numpy as np
@@ -15,12 +14,12 @@ import scipy
 
 from choiceledger.estimation.session import Procedure
 from choiceledger.queries.blocks import Block, Release
-from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
+from choiceledger.queries.clipped_mean import estimate_clipped_mean
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
-from choiceledger.tasks.common.norms import get_share_noise
-from choiceledger.tasks.search.members import MemberSearch
+from choiceledger.tasks.common.norms import estimate_mean_norm, get_share_noise
+from choiceledger.tasks.search.members import FittedPoint, MemberSearch
 from choiceledger.tasks.search.results import MemberRank
 from choiceledger.tasks.search.session import SearchSession
 from choiceledger.tasks.search.statistics import RankingQuery
@@ -28,30 +27,14 @@ from choiceledger.tasks.search.statistics import RankingQuery
 _LAYER_COUNT = 12
 # In standard deviations of a layer's noise, the residents who may be beyond the cap unnoticed.
 _HIDDEN_NOISE_RATIO = 1.25
+# Of a mean, the most that is added for those residents.
+_MAX_EXCESS_FRACTION = 1 / 4
 # Of a total log-likelihood. Nodes compute in float32.
 _ROUNDING_ERROR = 0.05
 # The part of a gain's square that is not linear in the member's offset.
 _NONLINEAR_FRACTION = 0.003
 # The relative error of the log-likelihood that the base's Hessian predicts, from its change.
 _QUADRATIC_ERROR, _ANGLE_DECAY = 0.5, 3.0
-
-
-@dataclass(frozen=True)
-class FittedPoint:
-    """The result of an ordinary fit or of a member's search.
-
-    Attributes:
-        union_values: values in the parameters of the union at union_index.
-        search, base: for a member's search, it and its base's fit.
-    """
-
-    values: FloatArray
-    estimate: Estimate
-    union_index: int
-    union_values: FloatArray
-    mean_weight: float
-    search: MemberSearch | None = None
-    base: "FittedPoint | None" = None
 
 
 def rank_members(
@@ -171,28 +154,34 @@ def _measure_gains(
         contrasts,
     )
     releases, result = yield from session.run_query(query)
-    means = [
-        estimate_clipped_mean(releases[x], releases[f"{x}_norm"], capped_share=session.capped_share)
-        for x in contrasts
-    ]
-    releases_by_mean = [releases[name] for name in contrasts]
-    inverse = result.cohort_size * np.linalg.pinv(np.vstack([*contrasts.values()]))
-    covariance = scipy.linalg.block_diag(
-        *map(_compute_uncapped_covariance, means, releases_by_mean)
+    values, covariances = zip(
+        *(_estimate_uncapped_mean(releases[x], releases[f"{x}_norm"]) for x in contrasts),
+        strict=True,
     )
-    return inverse @ np.concatenate([x.values for x in means]), inverse @ covariance @ inverse.T
+    inverse = result.cohort_size * np.linalg.pinv(np.vstack([*contrasts.values()]))
+    return inverse @ np.concatenate(values), inverse @ scipy.linalg.block_diag(
+        *covariances
+    ) @ inverse.T
 
 
-def _compute_uncapped_covariance(mean: ClippedMean, release: Release) -> FloatArray:
-    """Allow for the residents beyond the cap, who may hold twice the cap each on average.
+def _estimate_uncapped_mean(release: Release, norms: Release) -> tuple[FloatArray, FloatArray]:
+    """Return a mean and its covariance, if the residents beyond the cap hold about twice the cap.
 
     Long diaries point along the mean, and those with a rare attribute in any direction.
     """
-    bias = mean.cap * max(mean.capped_share, _HIDDEN_NOISE_RATIO * get_share_noise(release))
-    size, square = len(mean.values), mean.values @ mean.values + 1e-300
-    shape = np.outer(mean.values, mean.values) / square + np.eye(size) / size
-    covariance: FloatArray = mean.compute_covariance() + bias**2 * shape
-    return covariance
+    mean = estimate_clipped_mean(release, norms)
+    excess = mean.cap * max(mean.capped_share, _HIDDEN_NOISE_RATIO * get_share_noise(release))
+    # The residents beyond the cap point along the mean about as much as all residents do.
+    mean_norm = max(estimate_mean_norm(norms), float(np.linalg.norm(mean.values)), 1e-300)
+    direction, size = (
+        mean.values / max(float(np.linalg.norm(mean.values)), 1e-300),
+        len(mean.values),
+    )
+    # The mean's own bias is toward 0 too.
+    fraction = (excess + float(mean.directional_bias[0])) / mean_norm
+    values = mean.values * (1 + min(fraction, _MAX_EXCESS_FRACTION))
+    shape = np.outer(direction, direction) + np.eye(size) / size
+    return values, mean.compute_covariance() + excess**2 * shape
 
 
 def _compute_shortfalls(
@@ -229,10 +218,10 @@ def _add_statistics(
     if not fit.base:
         return fit.estimate
     shared = fit.base.estimate.statistics
-    statistics = {x: y for x, y in shared.items() if not x.startswith("uncapped_difference.")}
+    statistics = {x: y for x, y in shared.items() if "." not in x}  # The others name parameters.
     value, noise = shared["log_likelihood"]
     value, noise = value + float(gain[0]), math.hypot(noise, gain[1])
-    statistics |= {
+    statistics |= fit.estimate.statistics | {
         "log_likelihood": (value, noise),
         "aic": (2 * len(fit.values) - 2 * value, 2 * noise),
         "bic": (len(fit.values) * math.log(cohort_size) - 2 * value, 2 * noise),

@@ -36,11 +36,13 @@ class SearchTask(Task, frozen=True, tag="search", omit_defaults=True):
 
     Attributes:
         files: by name, the model files and catalogs. `resolve` replaces them by the other fields.
+        precision: as in `FitTask`, for every member.
         unions: the models that nodes evaluate.
         compressed_members: the task goes to every node, and its members' texts are nearly equal.
     """
 
     files: dict[str, str] = {}
+    precision: float | None = None
     unions: tuple[FitTask, ...] = ()
     compressed_members: bytes = b""
 

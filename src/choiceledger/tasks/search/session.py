@@ -7,16 +7,18 @@ from dataclasses import dataclass, field, replace
 import msgspec
 import numpy as np
 
-from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.planner import FitPlanner
 from choiceledger.estimation.session import Procedure
 from choiceledger.estimation.task import FitTask
-from choiceledger.estimation.tuning import TUNING
+from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import Estimate, JobContext, QueryPlan, StepResult
+from choiceledger.queries.records import JobContext, Move, QueryPlan, StepResult
+from choiceledger.queries.step_rule import decide_step
 from choiceledger.tasks.handlers import create_stationary_plan
 from choiceledger.tasks.search.base_fits import BaseFit, create_base_fit
+from choiceledger.tasks.search.catalog import MAX_VARIANT_COUNT
+from choiceledger.tasks.search.members import FittedPoint
 from choiceledger.tasks.search.statistics import (
     FitQuery,
     MoveQuery,
@@ -35,12 +37,14 @@ class SearchSession:
 
     Attributes:
         incumbent: the ledger's. It holds the parameters of the latest ordinary fit, and zeros.
+        follows_member: whether it holds those of the only member instead.
         independent_plans: the queries that will follow the current one, whatever its result.
         changed_count: that of the latest step.
     """
 
     context: JobContext
     incumbent: FloatArray
+    follows_member: bool = False
     independent_plans: Sequence[QueryPlan] = ()
     changed_count: int = 0
     step_count: int = 0
@@ -54,16 +58,6 @@ class SearchSession:
     def spent_units(self) -> int:
         return self.context.rho_units - self.remaining_units
 
-    @property
-    def capped_share(self) -> float:
-        """The share of the residents whose vectors a mean shortens, as in an ordinary fit."""
-        count = self.context.resident_count
-        return (
-            TUNING.capped_share_ratio
-            * count_capped_residents(self.context.rho_units, count)
-            / count
-        )
-
     def compute_noise(self, rho_units: float) -> float:
         """Return the noise in a mean of vectors with a clip norm of 1."""
         return compute_sum_noise(self.context, rho_units) / self.cohort_size
@@ -74,11 +68,12 @@ class SearchSession:
 
     def run_fit(
         self, task: FitTask, subspace: Subspace, rho_units: float
-    ) -> Procedure[tuple[FloatArray, Estimate, BaseFit | None, float]]:
-        """Run an ordinary fit within rho_units. Return values, estimate, base, mean weight."""
+    ) -> Procedure[tuple[FittedPoint, BaseFit | None]]:
+        """Run an ordinary fit within rho_units."""
         remaining_units, changed_count = max(int(rho_units), 1), self.changed_count
         seed = self.context.seed + self.step_count
-        planner = FitPlanner(task, replace(self.context, seed=seed, rho_units=remaining_units))
+        context = replace(self.context, seed=seed, rho_units=remaining_units, base_changed_count=0)
+        planner = FitPlanner(task, context)
         while True:
             plan = self._wrap_plan(planner.propose_query(remaining_units), subspace)
             others = [self._wrap_plan(x, subspace) for x in planner.propose_independent_queries()]
@@ -93,20 +88,50 @@ class SearchSession:
                 changed_count=result.changed_count - changed_count,
             )
             if (estimate := planner.record_result(result)).progress == 1:
-                values = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
-                base = create_base_fit(planner.session, estimate, subspace, self.changed_count)
-                return values, estimate, base, planner.session.mean_weight
+                break
+        values = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
+        if outcome := planner.session.outcome:
+            # The ranking needs this of a partly converged fit too.
+            statistics = {"log_likelihood_shortfall": outcome[1].optimality_gap}
+            estimate = msgspec.structs.replace(
+                estimate, statistics=estimate.statistics | statistics
+            )
+        union_values, mean_weight = subspace.embedding @ values, planner.session.mean_weight
+        root = FittedPoint(values, estimate, subspace.union_index, union_values, mean_weight)
+        return root, create_base_fit(planner.session, estimate, subspace, self.changed_count)
 
     def run_query(
-        self, query: MoveQuery | RankingQuery
+        self, query: MoveQuery | RankingQuery, **fields: object
     ) -> Procedure[tuple[dict[str, Release], StepResult]]:
-        """The costs of query's blocks are in rho units."""
+        """The costs of query's blocks are in rho units. fields replace those of its plan."""
         cost = math.ceil(sum(block.cost for block in query.blocks))
         statistic, word_count = encode_statistic(query), count_words(query.blocks)
         plan = create_stationary_plan(self.incumbent, statistic, word_count, cost)
-        result, recorded = yield from self._run_plan(plan)
+        result, recorded = yield from self._run_plan(msgspec.structs.replace(plan, **fields))
         assert not isinstance(recorded, FitQuery)
         return decode_blocks(recorded.blocks, result), result
+
+    def run_moves(
+        self, query: MoveQuery, temperature: float, first_move: FloatArray
+    ) -> Procedure[tuple[dict[str, Release], StepResult, list[bool]]]:
+        """Also return whether the step rule accepts each member's move, whose gain is one word.
+
+        first_move has the first member's own parameters.
+        """
+        if self.follows_member:
+            candidates = np.array([self.incumbent, first_move], "<f4").tobytes()
+            releases, result = yield from self.run_query(
+                query, temperature=temperature, candidates=candidates, moves=(Move(1, 0, 1.0),)
+            )
+            return releases, result, [bool(result.accepted_index)]
+        releases, result = yield from self.run_query(query, temperature=temperature)
+        sums = np.rint(QUANTIZED_NORM * result.sums).astype(np.int64).tolist()
+        is_accepted = []
+        for word_index, member_index in enumerate(query.member_indices):
+            plan = msgspec.structs.replace(result.plan, moves=(Move(1, word_index, 1.0),))
+            step = self.step_count * MAX_VARIANT_COUNT + member_index
+            is_accepted.append(bool(decide_step(plan, sums, self.context.seed, step)))
+        return releases, result, is_accepted
 
     def _run_plan(
         self, plan: QueryPlan, independent_plans: Sequence[QueryPlan] = ()

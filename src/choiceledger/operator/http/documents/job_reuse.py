@@ -7,6 +7,7 @@ import msgspec
 
 from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.dictionary.models import select_constraints
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.tasks import Task
 from choiceledger.estimation.reuse import is_record_readable
@@ -21,6 +22,7 @@ from choiceledger.operator.http.documents.job_plans import round_down_count
 from choiceledger.operator.http.documents.job_requests import get_readable_job
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call
+from choiceledger.tasks.search.variant import can_fit_variant, create_variant_task
 
 # A fit that only starts from another asks everyone, if more than this share has joined since.
 _MAX_NEWCOMER_SHARE = 0.01
@@ -51,6 +53,8 @@ async def attach_record(
         lambda: parse_model(texts[0]) == parse_model(texts[1]), call.caller.name
     )
     reason = _find_blocking_reason(call, job, use, is_extension)
+    if not (is_same_model or is_extension or reason):
+        return await _attach_variant_base(call, task, job, constraints)
     if not (is_same_model and constraints == job.submission.constraints):
         reason = "the data dictionary has changed its columns"
     if not reason:
@@ -61,6 +65,25 @@ async def attach_record(
             f"job {job_id!r} cannot be extended, because {reason}; "
             f"`fit --start-from {job_id}` measures again",
         )
+    return task, ""
+
+
+async def _attach_variant_base(
+    call: Call, task: FitTask, job: Job, constraints: tuple[ColumnDefinition, ...]
+) -> tuple[Task, str]:
+    """A restriction of job's model is fitted from the differences to its scores."""
+    state, estimate, text = call.service.state, job.estimate, get_model_text(job)
+    assert estimate
+    changed_count = state.jobs.count_changes_since(job, call.service.get_time_ms())
+    earlier = job.submission.constraints
+    if (
+        changed_count <= _MAX_NEWCOMER_SHARE * job.population.eligible_count
+        and set(constraints) <= set(earlier)
+        and all(state.dictionary and state.dictionary.find_column(x.name) for x in earlier)
+        and select_constraints(job.submission.column_names, state.dictionary) == earlier
+        and await run_in_background(lambda: can_fit_variant(task, text, estimate), call.caller.name)
+    ):
+        return create_variant_task(task, text, estimate), job.job_id
     return task, ""
 
 

@@ -175,6 +175,8 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
     task, description, constraints = await check_task(call, set_precision(task, budget))
     use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
     task, base_job_id = await attach_record(call, request.task, task, use, constraints)
+    if isinstance(task, FitTask) and task.base_model_text:  # Nodes read the base's columns too.
+        task, description, constraints = await check_task(call, task)
     instalment = await forecast_instalment(call, task, use, budget, base_job_id)
     if reason := describe_insufficient_cap(budget, instalment):
         raise HttpError(HttpErrorCode.BAD_REQUEST, reason)

@@ -1,0 +1,74 @@
+"""A fit that starts from an earlier one, of whose model it is a restriction."""
+
+import functools
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.catalogs import convert_to_diaries, fit_logit
+from benchmarks.cases.survey_corpus import Survey
+from choiceledger.estimation.task import FitTask
+from choiceledger.tasks.search.variant import can_fit_variant, create_variant_task
+from tests.search.panels import OPTIONS, UTILITIES, create_catalog, generate_trips
+
+CAP_EPSILON = 50.0
+DEFAULT_CHOICES = {name: next(iter(choices)) for name, choices in OPTIONS.items()}
+
+
+@functools.cache
+def fit_base(income_effect=-0.5):
+    trips = generate_trips(income_effect=income_effect)
+    text = Survey(trips, UTILITIES).format_model()
+    return (
+        trips,
+        text,
+        run_job(FitTask(text, precision=1.5), convert_to_diaries(trips), CAP_EPSILON, 0),
+    )
+
+
+def fit_variant(choices, income_effect=-0.5):
+    """Return the job, and its estimates' deviations from the oracle's in standard errors."""
+    trips, base_text, base = fit_base(income_effect)
+    variant = create_catalog(trips).select_variant(DEFAULT_CHOICES | choices)
+    start_values = dict(zip(base.parameter_names, base.parameters.tolist(), strict=True))
+    task = FitTask(variant.format_model(), start_values=start_values, precision=1.5)
+    assert can_fit_variant(task, base_text, base.estimate)
+    task = create_variant_task(task, base_text, base.estimate)
+    job = run_job(task, convert_to_diaries(trips), CAP_EPSILON, 1)
+    assert job.estimate.converged, job.estimate.warnings
+    expected = [fit_logit(variant).estimates[name] for name in job.parameter_names]
+    return job, (job.parameters - expected) / job.standard_errors
+
+
+@pytest.mark.parametrize("choices", [{"rain": "without"}, {"time": "merged"}])
+def test_restriction_costs_a_small_part_of_its_base(choices):
+    job, deviations = fit_variant(choices)
+    base = fit_base()[2]
+    assert job.spent_share < base.spent_share / 4 and len(job.steps) < len(base.steps) / 2
+    assert np.abs(deviations).max() < 3
+    assert job.estimate.statistics["precision"][0] < 1.7
+    assert job.estimate.statistics["aic"][0] > base.estimate.statistics["aic"][0]
+
+
+def test_distant_restriction_is_still_right():
+    _, deviations = fit_variant({"income": "without"}, income_effect=-6)
+    assert np.abs(deviations).max() < 3.5
+
+
+def test_other_models_and_higher_precisions_are_no_variants():
+    trips, text, base = fit_base()
+    log_text = (
+        create_catalog(trips).select_variant(DEFAULT_CHOICES | {"cost": "log"}).format_model()
+    )
+    dry_text = (
+        create_catalog(trips).select_variant(DEFAULT_CHOICES | {"rain": "without"}).format_model()
+    )
+    assert not can_fit_variant(FitTask(log_text, precision=1.5), text, base.estimate)
+    assert not can_fit_variant(FitTask(dry_text, precision=1.1), text, base.estimate)
+    assert not can_fit_variant(FitTask(dry_text), text, base.estimate)
+    partial = msgspec.structs.replace(
+        base.estimate, warnings=("about 9% of the trips were left out",)
+    )
+    assert not can_fit_variant(FitTask(dry_text, precision=1.5), text, partial)
