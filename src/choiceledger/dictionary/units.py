@@ -54,6 +54,10 @@ def is_same_unit(first: str, second: str) -> bool:
         return False
 
 
+def is_time_unit(unit: str) -> bool:
+    return any(_find_size(sizes, unit) and _find_size(sizes, "seconds") for sizes in _QUANTITIES)
+
+
 def list_unit_factors() -> list[float]:
     """Return the factors between any two different units of one quantity."""
     ratios = {a / b for sizes in _QUANTITIES for a in sizes.values() for b in sizes.values()}

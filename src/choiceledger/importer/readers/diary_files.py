@@ -22,7 +22,7 @@ from choiceledger.dictionary.naming import (
     normalize_column_name,
 )
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.dictionary.units import compute_unit_factor
+from choiceledger.dictionary.units import compute_unit_factor, is_time_unit
 from choiceledger.importer.errors import InputError, InputProblems
 from choiceledger.importer.merging.sorter import TripBlock
 from choiceledger.importer.readers.identifiers import (
@@ -43,6 +43,7 @@ from choiceledger.importer.readers.table_files import (
     TableFile,
     format_location,
 )
+from choiceledger.importer.readers.time_forms import DURATION_PATTERN, TimeForm, convert_times
 from choiceledger.importer.readers.values import ColumnEncoder, Value, ValueParser
 from choiceledger.importer.settings import ImportSettings, holds_text
 from choiceledger.model.structure import normalize_label
@@ -188,6 +189,7 @@ class DiaryFile:
         self._optional_keys = self.find_keys([*mapping.optional, *mapping.missing])
         self._missing_codes = self._index_by_key(mapping.missing)
         self._units = self._index_by_key(mapping.units)
+        self._time_forms = self._index_by_key(mapping.times)
         self._stored_labels = self._index_by_key(
             {name: invert_labels(table) for name, table in mapping.labels.items()}
         )
@@ -279,9 +281,27 @@ class DiaryFile:
     def read_blocks(self) -> Iterator[TripBlock]:
         raise NotImplementedError
 
+    def _convert_times(self, batch: Batch) -> Batch:
+        """Rewrite the columns under [times], and those with a unit of time that hold hh:mm:ss."""
+        forms: dict[str, TimeForm] = {}
+        for key, source_key in self.source_keys.items():
+            definition = self.find_definition(key)
+            is_recoded = source_key in self._units or source_key in self._stored_labels
+            if definition and is_time_unit(definition.unit) and not is_recoded:
+                cells = batch.get_cells(source_key)
+                if pa.types.is_string(cells.values.type) and cells.has_match(DURATION_PATTERN):
+                    forms[source_key] = "hh:mm:ss"
+        records = batch.records
+        for key, form in (forms | self._time_forms).items():
+            codes = self._missing_codes.get(key, ())
+            values = convert_times(batch.get_cells(key), form, self.parser, codes)
+            index = self.table.column_indices[key]
+            records = records.set_column(index, records.schema.names[index], values)
+        return replace(batch, records=records)
+
     def read_batches(self) -> Iterator[tuple[Batch, NDArray[np.int64]]]:
         """Yield batches with each row's resident."""
-        for batch in self.table.read_batches():
+        for batch in map(self._convert_times, self.table.read_batches()):
             for key in (*self._resident_keys, *self.trip_id_keys):
                 cells = batch.get_cells(key)
                 cells.check_exact_integers()
@@ -384,7 +404,7 @@ class DiaryFile:
             values = encoder.encode_cells(cells, self.parser)
             if encoder.kind != "number":
                 return values
-            if key in self._date_keys:
+            if key in self._date_keys and not pa.types.is_duration(cells.values.type):
                 _refuse_serial_dates(cells, values)
             return self._convert_numbers(key, cells, values, self._is_verified(key))
         return np.full(len(batch.row_numbers), np.nan)
@@ -465,7 +485,8 @@ class DiaryFile:
         self, key: str, cells: Cells, values: NDArray[np.float64], is_verified: bool
     ) -> NDArray[np.float64]:
         source_key = self.source_keys[key]
-        if codes := self._missing_codes.get(source_key):
+        # `_convert_times` has removed the codes of its columns.
+        if source_key not in self._time_forms and (codes := self._missing_codes.get(source_key)):
             values = np.where(match_codes(values, codes), np.nan, values)
         labels = map(normalize_label, self._stored_labels.get(source_key, {}).values())
         unit, definition = self._units.get(source_key), self.find_definition(key)

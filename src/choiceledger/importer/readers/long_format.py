@@ -83,6 +83,8 @@ class LongDiaryFile(DiaryFile):
         if not definitions:
             return None
         units = {definition.unit for definition in definitions}
+        if len(units) > 1 and self.source_keys.get(key) in self._time_forms:
+            raise InputError(f"[times] cannot convert {key}, whose modes have different units")
         return msgspec.structs.replace(
             definitions[0],
             unit=units.pop() if len(units) == 1 else "",

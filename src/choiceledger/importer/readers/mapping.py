@@ -9,6 +9,7 @@ import msgspec
 
 from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.importer.errors import InputError
+from choiceledger.importer.readers.time_forms import TimeForm
 
 CHOICE_COLUMN = "choice"
 # The conventional names of a trip's date, and of its departure with or without the date.
@@ -43,7 +44,7 @@ class Locations(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Names the columns that select a trip's values from skims. None of them is stored.
 
     Attributes:
-        origin, destination: a column of (longitude, latitude) pairs, or those two columns.
+        origin, destination: a column of (longitude, latitude) or of WKT, or those two columns.
     """
 
     origin: str | tuple[str, str] = ("origin_longitude", "origin_latitude")
@@ -66,6 +67,7 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         batch_per_file: whether each file is a batch, which is named like the file.
         global_trip_ids: whether an identifier names the same trip in every file and batch.
         missing: column -> its missing-value codes.
+        times: column -> the form of its durations or times.
     """
 
     resident_id: str | NameList = "resident_id"
@@ -88,6 +90,7 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     labels: dict[str, LabelTable] = {}
     missing: dict[str, list[float]] = {}
     units: dict[str, Unit] = {}
+    times: dict[str, TimeForm] = {}
     long: LongFormat | None = None
     locations: Locations | None = None
     zones: Path | None = None
@@ -101,6 +104,15 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError(f"unknown encoding {self.encoding!r}") from None
         if self.append and self.merge:
             raise ValueError("append cannot be combined with merge")
+        for name in self.times:
+            if compute_column_key(name) in map(compute_column_key, [*self.text, *self.labels]):
+                raise ValueError(f"{name} is under [times], so it cannot be under text or [labels]")
+        for name, unit in self.units.items():
+            is_time = compute_column_key(name) in map(compute_column_key, self.times)
+            if is_time and not str(unit).startswith("seconds to "):
+                raise ValueError(
+                    f'[times] reads {name} in seconds; its unit must be "seconds to UNIT"'
+                )
         if self.long and not self.modes:
             # Column names are public, so they must not come from the values of a diary.
             raise ValueError("[long] needs [modes], which names the stored columns")

@@ -3,6 +3,7 @@
 import dataclasses
 import datetime
 import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -19,7 +20,14 @@ from choiceledger.importer.merging.sorter import TripBlock
 from choiceledger.importer.readers.diary_files import UNKNOWN_MODE_CAUSE, ImportContext
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN, Locations, list_names
 from choiceledger.importer.readers.table_files import Batch, Cells
-from choiceledger.importer.readers.values import DAY_SECONDS, ColumnEncoder, ValueParser, parse_time
+from choiceledger.importer.readers.time_forms import parse_duration
+from choiceledger.importer.readers.values import (
+    DAY_SECONDS,
+    ColumnEncoder,
+    ValueParser,
+    parse_time,
+    parse_time_of_day,
+)
 from choiceledger.importer.readers.wide_format import WideDiaryFile
 from choiceledger.node.store.diary_store import DEPARTURE_COLUMN, TRIP_TIME_COLUMN
 
@@ -35,8 +43,21 @@ _PAIR_PATTERN = (
 )
 # Seconds since 1970 for the years 1973 to 2286; milliseconds and serial dates lie outside.
 _TIMESTAMP_RANGE = (1e8, 1e10)
+# An offset without a date cannot be converted to a zone that has daylight saving time.
+_LOCAL_TIME = re.compile(r"\d\d?(?::\d\d){1,2}(?: ?[AP]M)?", re.IGNORECASE)
 _EPOCH_ORDINAL = datetime.date(1970, 1, 1).toordinal()
-_TIME_ERROR = "{!r} is not a time such as 2027-12-31T08:15:00, or seconds since 1970"
+_TIME_ERROR = (
+    "{!r} is not a time such as 2027-12-31T08:15:00, or seconds since 1970; give any other form "
+    "under [times] in the mapping file"
+)
+# Well-known text, by which end of a line or of several points is taken. A height is ignored.
+_WKT_START = r"(?is)^\s*(?:SRID=4326;)?(?:POINT|MULTIPOINT|LINESTRING) ?(?:ZM?|M)?\s*\("
+_WKT_POINT = r"[\s(]*([^\s,()]+)\s+([^\s,()]+)[^,()]*"
+_WKT_PATTERNS = (
+    rf"{_WKT_START}{_WKT_POINT}.*\)\s*$",
+    rf"{_WKT_START}(?:.*,)?{_WKT_POINT}[\s)]*\)\s*$",
+)
+_EMPTY_WKT = r"(?i)^\s*(?:POINT|MULTIPOINT|LINESTRING)[ ZM]+EMPTY\s*$"
 
 
 class PhoneDiaryFile(WideDiaryFile):
@@ -87,7 +108,7 @@ class PhoneDiaryFile(WideDiaryFile):
     def read_blocks(self) -> Iterator[TripBlock]:
         network, located_count = self._network, 0
         for batch, block in self.encode_batches():
-            points = [self._parse_coordinates(batch, names) for names in self._point_names]
+            points = [self._parse_coordinates(batch, end) for end in range(2)]
             origins, destinations = map(network.zones.locate_points, points)
             is_located = (origins >= 0) & (destinations >= 0)
             is_blank = np.isnan(np.hstack(points).sum(axis=1))
@@ -139,8 +160,8 @@ class PhoneDiaryFile(WideDiaryFile):
     def encode_skipped_rows(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
         network, columns = self._network, super().encode_skipped_rows(batch)
         origins, destinations = (
-            network.zones.locate_points(self._parse_skipped_coordinates(batch, names))
-            for names in self._point_names
+            network.zones.locate_points(self._parse_skipped_coordinates(batch, end))
+            for end in range(2)
         )
         is_known, periods = (origins >= 0) & (destinations >= 0), np.zeros_like(origins)
         if self._has_periods:
@@ -178,10 +199,9 @@ class PhoneDiaryFile(WideDiaryFile):
         self.context.encoders[key].observe_utc_offsets(*offsets)
         return self.encode_times(key, seconds)
 
-    def _parse_skipped_coordinates(
-        self, batch: Batch, names: str | tuple[str, str]
-    ) -> NDArray[np.float64]:
+    def _parse_skipped_coordinates(self, batch: Batch, end: int) -> NDArray[np.float64]:
         """Read each cell by itself, with NaN for an invalid one."""
+        names = self._point_names[end]
         parts = [batch.get_cells(compute_column_key(name)) for name in list_names(names)]
 
         def parse_cell(text: str) -> float:
@@ -189,7 +209,7 @@ class PhoneDiaryFile(WideDiaryFile):
             return value if isinstance(value := parser.parse_value(text), float) else math.nan
 
         if len(parts) == 1:
-            parts = self._split_pairs(parts[0], is_skipped=True)
+            parts = self._split_pairs(parts[0], end, is_skipped=True)
         return np.column_stack([cells.parse_numbers(parse_cell, math.nan) for cells in parts])
 
     def _requires_skim(self, key: str) -> bool:
@@ -218,12 +238,16 @@ class PhoneDiaryFile(WideDiaryFile):
                 )
         return is_feasible
 
-    def _parse_coordinates(self, batch: Batch, names: str | tuple[str, str]) -> NDArray[np.float64]:
-        """Return shape (row_count, 2): longitude and latitude, or NaN where one is missing."""
+    def _parse_coordinates(self, batch: Batch, end: int) -> NDArray[np.float64]:
+        """Return shape (row_count, 2): longitude and latitude, or NaN where one is missing.
+
+        end is 0 for the origin, and 1 for the destination.
+        """
+        names = self._point_names[end]
         parts = [batch.get_cells(compute_column_key(name)) for name in list_names(names)]
         parser = self.parser
         if len(parts) == 1:
-            parts, parser = self._split_pairs(parts[0]), ValueParser(None, ".")
+            parts, parser = self._split_pairs(parts[0], end), ValueParser(None, ".")
         columns = []
         for cells, noun, limit in zip(parts, ("longitude", "latitude"), (180, 90), strict=True):
             encoder = ColumnEncoder()
@@ -236,22 +260,32 @@ class PhoneDiaryFile(WideDiaryFile):
                 )
         return np.column_stack(columns)
 
-    def _split_pairs(self, cells: Cells, is_skipped: bool = False) -> list[Cells]:
+    def _split_pairs(self, cells: Cells, end: int, is_skipped: bool = False) -> list[Cells]:
         texts = cells.values
         if pa.types.is_list(texts.type):
             texts = pc.binary_join(texts.cast(pa.list_(pa.string())), ",")
         elif not pa.types.is_string(texts.type):
             texts = pa.array(cells.parse_values(str), pa.string())
+        if pc.match_substring_regex(texts, "(?i)^\\s*[LMPS]").true_count:
+            texts = pc.replace_substring_regex(texts, _WKT_PATTERNS[end], r"\1 \2")
+            texts = pc.replace_substring_regex(texts, _EMPTY_WKT, "")
         pairs = pc.extract_regex(texts, _PAIR_PATTERN)
         for index in np.flatnonzero(pairs.is_null()).tolist():
             if not (is_skipped or self.parser.is_missing((texts[index].as_py() or "").strip())):
-                raise InputError(f"{cells.locate_cell(index)}: expected (longitude, latitude)")
+                raise InputError(
+                    f"{cells.locate_cell(index)}: expected (longitude, latitude) or WKT"
+                )
         return [dataclasses.replace(cells, values=values) for values in pairs.flatten()]
 
     def _parse_departure(self, text: str, parser: ValueParser) -> float:
         """Return the seconds since midnight in the network's time zone, or NaN."""
         if parser.is_missing(text):
             return math.nan
+        if (duration := parse_duration(text)) is not None:
+            return duration.total_seconds() % DAY_SECONDS
+        if _LOCAL_TIME.fullmatch(text):
+            time = parse_time_of_day(text)
+            return 3600 * time.hour + 60 * time.minute + time.second
         if ":" not in text and parser.parse_number(text) is None:
             raise ValueError(_TIME_ERROR.format(text))
         return self._parse_local_time(text)[0] % DAY_SECONDS

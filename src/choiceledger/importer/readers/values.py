@@ -45,7 +45,7 @@ _DATE_FORMS = (
 # 8:15, 08:15:00.5, 8:15 PM or ISO 8601's 0815, each with an optional offset.
 _TIME_OF_DAY = re.compile(
     r"(?P<hour>\d\d?(?=:)|\d\d)(?P<rest>(?::\d\d){0,2}|:\d\d:\d\d[.,]\d+|\d\d|\d{4}(?:[.,]\d+)?)"
-    r"(?: ?(?P<half>[AP])M)? ?(?P<offset>Z|[-+]\d\d(?::?\d\d){0,2})?",
+    r"(?: ?(?P<half>[AP])M)? ?(?P<offset>Z|UTC|GMT|[-+]\d\d(?::?\d\d){0,2})?",
     re.IGNORECASE,
 )
 _ISO_TIME = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d(?::\d\d(?:\.\d+)?)?(?:Z|[-+]\d\d:\d\d)?")
@@ -83,7 +83,8 @@ def parse_time_of_day(text: str) -> datetime.time:
     hour = int(match["hour"])
     if match["half"]:
         hour = hour % 12 + 12 * (match["half"].upper() == "P")
-    return datetime.time.fromisoformat(f"{hour:02}{match['rest']}{match['offset'] or ''}".upper())
+    offset = "Z" if (match["offset"] or "").isalpha() else match["offset"] or ""
+    return datetime.time.fromisoformat(f"{hour:02}{match['rest']}{offset}")
 
 
 def parse_time(text: str, time_zone: datetime.tzinfo = datetime.UTC) -> datetime.datetime:
@@ -228,7 +229,8 @@ class ValueParser:
         elif pa.types.is_float32(values.type):
             values = pa.array(widen_floats(values.to_numpy(zero_copy_only=False)))
         elif pa.types.is_duration(values.type):
-            values = pa.array(values.to_numpy(zero_copy_only=False) / np.timedelta64(1, "s"))
+            # A duration of 999 seconds is no missing-value code.
+            return np.asarray(values.to_numpy(zero_copy_only=False) / np.timedelta64(1, "s"))
         numbers: NDArray[np.float64] = values.cast(pa.float64(), safe=False).to_numpy(
             zero_copy_only=False
         )
