@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from choiceledger import create_given_model
 from choiceledger.client.errors import ApiError, JobEndedError
 from tests.cluster.harness import get_error_line
 from tests.cluster.population import MODEL_TEXT, PURPOSE, TRUE_VALUES, write_small_population
@@ -206,3 +207,76 @@ def test_calibrated_model_is_not_taken_for_a_maximum(cluster, fit):
     statistics = client.compare(census, larger, **BUDGET).statistics
     assert "wald_statistic" not in statistics
     assert statistics["vuong_z"].value > 10
+
+
+def test_forecast_takes_a_restricted_model_or_given_coefficients(cluster, trips, tmp_path):
+    client = cluster.client
+    restricted = client.fit(MODEL_TEXT, **BUDGET).restrict("b_cost = 0.6 * b_time")
+
+    def compute_share(values, selected):
+        times, costs = (selected[f"{x}_transit"] - selected[f"{x}_drive"] for x in ("time", "cost"))
+        utilities = values["asc_transit"] + values["b_time"] * times + values["b_cost"] * costs
+        return np.mean(1 / (1 + np.exp(-utilities)))
+
+    job = cluster.run_json("predict", restricted.reference, *BUDGET_ARGUMENTS)
+    share, expected = job["statistics"]["share.transit"], compute_share(restricted.estimates, trips)
+    assert share["value"] == pytest.approx(expected, abs=1e-3)
+    local = client.predict_on(restricted, trips.drop(columns="choice")).statistics["share.transit"]
+    assert (local.value, local.standard_error) == pytest.approx(
+        (expected, share["standard_error"]), rel=0.05
+    )
+    trips.to_csv(trip_path := tmp_path / "trips.csv")
+    document = cluster.run_json("predict", restricted.reference, "--on", trip_path)
+    assert document["statistics"]["share.transit"]["value"] == pytest.approx(expected)
+
+    (model_path := tmp_path / "paper.toml").write_text(MODEL_TEXT)
+    values = TRUE_VALUES | {"asc_transit": 1.0}
+    table = pd.DataFrame({"parameter": [*values], "estimate": [*values.values()]})
+    table.assign(standard_error=0.1).to_csv(tmp_path / "values.csv")
+    model = model_path, "--coefficients", tmp_path / "values.csv"
+    options = "--filter", "zone in ('east', 'island')", *BUDGET_ARGUMENTS
+    scenario = "--scenario", "new: tram.like = transit; tram.nest = none"
+    statistics = cluster.run_json("predict", *model, *scenario, *options)["statistics"]
+    expected = compute_share(values, trips[trips.zone != "west"])
+    assert statistics["share.transit"]["value"] == pytest.approx(expected, abs=2e-3)
+    assert statistics["share.transit"]["standard_error"] > 0.01
+    assert statistics["change.new.tram"]["value"] > 0.3
+    statistics = cluster.run_json("validate", *model, *options)["statistics"]
+    assert statistics["difference.transit"]["p_value"] < 1e-6
+    job = cluster.run_json("elasticities", *model, "cost_transit", *options)
+    assert job["converged"]
+    given = create_given_model(model_path, values)
+    calibrated = client.calibrate(given, filter="zone != 'west'", **BUDGET)
+    assert calibrated.estimates["asc_transit"] == pytest.approx(-0.5, abs=0.15)
+    with pytest.raises(ApiError, match="calibrated a model that no job has fitted"):
+        client.screen(calibrated, {"b": {"drive": "weight"}}, **BUDGET)
+
+
+def test_filter_applies_to_a_screen_and_a_comparison(cluster, fit):
+    client, term = cluster.client, {"b_fare": {"drive": "cost_drive", "transit": "cost_transit"}}
+    result = client.screen(fit, term, filter="zone != 'west'", **BUDGET)
+    assert result.job.usable_resident_count.value == pytest.approx(800, abs=15)
+    assert next(iter(result.statistics.values())).value == pytest.approx(-0.6, abs=0.15)
+    full = client.fit(MODEL_TEXT, **BUDGET)
+    whole, part = (client.compare(fit, full, filter=x, **BUDGET) for x in (None, "zone != 'west'"))
+    gains = [x.statistics["log_likelihood_difference"].value for x in (whole, part)]
+    assert gains[1] / gains[0] == pytest.approx(800 / 1400, abs=0.1)
+    assert "vuong_z" in part.statistics
+
+
+def test_tabulation_has_differences_expressions_and_quantiles(cluster, trips):
+    between = "--between", "time_drive < 1", "time_drive >= 1"
+    job = cluster.run_json("tabulate", "share choice", *between, *BUDGET_ARGUMENTS)
+    first, second = trips.groupby(trips.time_drive >= 1).choice.agg(lambda x: np.mean(x == "drive"))
+    row = job["statistics"]["second_minus_first.share.choice.drive"]
+    assert row["value"] == pytest.approx(second - first, abs=3e-3)
+    assert "second_minus_first" in cluster.client.get_analysis(job["job_id"]).summary()
+    tables = "median time_drive by choice", "mean (cost_drive + cost_transit)(0, 6)"
+    assert len(cluster.client.tabulate(tables, dry_run=True, **BUDGET).tables) == 2
+    statistics = cluster.client.tabulate(tables, **BUDGET).statistics
+    expected = trips.time_drive[trips.choice == "drive"].median()
+    assert statistics["quantile.time_drive.0.5[choice=drive]"].value == pytest.approx(
+        expected, abs=0.01
+    )
+    expected = (trips.cost_drive + trips.cost_transit).mean()
+    assert statistics["mean.(cost_drive + cost_transit)"].value == pytest.approx(expected, abs=0.01)

@@ -210,7 +210,7 @@ def test_each_half_pays_only_for_its_own_job_and_plan_shows_what_is_left(start_c
     holdout = cluster.client.predict(result, sample="holdout", purpose=PURPOSE, epsilon=300)
     assert cluster.client.get_analysis(holdout.job_id).statistics == holdout.statistics
     with pytest.raises(JobError, match="is a restricted model, not a fit"):
-        cluster.client.predict(result.restrict(drop="asc_transit"), **BUDGET)
+        cluster.client.compare(result.restrict(drop="asc_transit"), result, **BUDGET)
     assert (fit["sample"], holdout.job.sample) == ("estimation", "holdout")
     assert fit["cohort_size"] + holdout.job.cohort_size == 1400
 

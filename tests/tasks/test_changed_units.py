@@ -46,7 +46,8 @@ def test_fit_of_an_earlier_release_is_refused_if_a_column_has_another_unit(earli
         ledger.get_job().estimate = Estimate(1.0, converged=True)
         call = Mock(service=Mock(state=ledger.state))
         call.caller.name = "lab"
-        return create_task(call, ValidationRequest(fit="job"))
+        request = ValidationRequest(fit="job")
+        return create_task(call, request, request.parse_texts())
 
     assert create_analysis().fits[0].job_id == "job"
     publish_unit(ledger, "dollars")

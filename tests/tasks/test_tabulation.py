@@ -243,7 +243,7 @@ def test_spellings_of_a_table_are_equivalent(text):
     ("texts", "message"),
     [
         ([], "1 to 32 tables"),
-        (["median time"], "does not start with count"),
+        (["maximum time"], "does not start with count"),
         (["share by rain"], "names no column"),
         (["share choice rain"], "expected 'by'"),
         (["count by rain owner"], "expected a comma"),

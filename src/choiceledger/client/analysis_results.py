@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from choiceledger.client.results import JobResult
+from choiceledger.queries.results import ResultTable
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -25,22 +26,22 @@ class AnalysisResult(JobResult):
 
         A frame's `attrs["estimands"]` names what its intervals cover, by kind of statistic.
         """
-        import pandas as pd
+        return create_table_frames(self.job.tables)
 
-        frames = {}
-        for table in self.job.tables:
-            keys = pd.MultiIndex.from_tuples(
-                [row.keys for row in table.rows], names=table.key_names
-            )
-            frame = _create_frame(table.rows)
-            frame = frame.mask(frame["value"].isna()).assign(note=[row.note for row in table.rows])
-            frames[table.title] = frame.set_axis(
-                keys if keys.nlevels > 1 else keys.get_level_values(0)
-            )
-            frames[table.title].attrs["estimands"] = {
-                name: item.description for name, item in table.estimands.items()
-            }
-        return frames
+
+def create_table_frames(tables: Iterable[ResultTable]) -> dict[str, "pd.DataFrame"]:
+    import pandas as pd
+
+    frames = {}
+    for table in tables:
+        keys = pd.MultiIndex.from_tuples([row.keys for row in table.rows], names=table.key_names)
+        frame = _create_frame(table.rows)
+        frame = frame.mask(frame["value"].isna()).assign(note=[row.note for row in table.rows])
+        frames[table.title] = frame.set_axis(keys if keys.nlevels > 1 else keys.get_level_values(0))
+        frames[table.title].attrs["estimands"] = {
+            name: item.description for name, item in table.estimands.items()
+        }
+    return frames
 
 
 def _create_frame(items: Iterable[object]) -> "pd.DataFrame":

@@ -9,7 +9,7 @@ import msgspec
 
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
-from choiceledger.client.analysis import AnalysisClient, FitReference, get_fit_id
+from choiceledger.client.analysis import AnalysisClient, AnyModel, FitReference, get_fit_id
 from choiceledger.client.errors import JobError
 from choiceledger.client.jobs import JobOptions, ModelSource, read_model_source
 from choiceledger.privacy.accounting import DEFAULT_DELTA
@@ -128,10 +128,11 @@ class Client(AnalysisClient):
 
     def calibrate(
         self,
-        fit: FitReference,
+        fit: AnyModel,
         targets: Mapping[str, float] | None = None,
         *,
         weight: str | None = None,
+        filter: str | None = None,
         **options: Unpack[JobOptions],
     ) -> "FitResult":
         """Adjust the constants of fit to each mode's share in targets, or to the observed shares.
@@ -141,7 +142,8 @@ class Client(AnalysisClient):
         shares = {
             mode: float(share) for mode, share in dict({} if targets is None else targets).items()
         }
-        job = self.submit_task(tasks.CalibrationRequest(get_fit_id(fit), shares, weight), **options)
+        task = tasks.CalibrationRequest(self.get_model_reference(fit), shares, weight, filter)
+        job = self.submit_task(task, **options)
         return self.get_result(self.wait(job.job_id).job_id)
 
     def get_result(self, job_id: str) -> "FitResult":
@@ -149,12 +151,6 @@ class Client(AnalysisClient):
         from choiceledger.client.results import FitResult
 
         return FitResult(self.get_details(job_id))
-
-    def get_estimates(self, reference: str) -> "ModelEstimates":
-        """Return a finished fit, or a restricted model of one: `base: b_rain = 0, b_a = b_b`."""
-        job_id, separator, equations = reference.partition(":")
-        result = self.get_result(job_id.strip())
-        return result.restrict(*equations.split(",")) if separator else result
 
     def create_table(
         self, models: "Iterable[str | ModelEstimates] | Mapping[str, str | ModelEstimates]"

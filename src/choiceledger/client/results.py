@@ -3,7 +3,7 @@
 import dataclasses
 import math
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -21,9 +21,10 @@ from choiceledger.client.derived.restrictions import (
     restrict_estimate,
 )
 from choiceledger.client.errors import JobError
-from choiceledger.client.reporting import activitysim, tables
+from choiceledger.client.reporting import activitysim, activitysim_model, tables
 from choiceledger.client.reporting.formatting import format_p_value, format_table
 from choiceledger.client.reporting.output_files import write_output_file, write_output_files
+from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.likelihood_ratios import (
     LikelihoodRatio,
     QuadraticModel,
@@ -32,6 +33,7 @@ from choiceledger.model.likelihood_ratios import (
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.intervals import compute_interval
+from choiceledger.tasks.requests import GivenCoefficients
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -92,6 +94,8 @@ class ModelEstimates:
             zip(job.parameters, errors.tolist(), strict=True)
         )
         self._values, self._covariance = values, covariance
+        self._linear_covariance = covariance
+        self._columns: Sequence[ColumnDefinition] = ()
 
     @property
     def reference(self) -> str:
@@ -187,6 +191,48 @@ class ModelEstimates:
         write_output_files(texts_by_path, "a coefficient file", activitysim.SIGNATURE)
         return [paths[suffix] for suffix in texts]
 
+    def export_activitysim(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        segments: Sequence[str] = activitysim_model.DEFAULT_SEGMENTS,
+        statistic: RatioStatistic | None = None,
+    ) -> list[Path]:
+        """Write an ActivitySim component, and return the paths of all the files written.
+
+        path is that of the utility specification. The coefficients, their template for segments,
+        the settings with the nests, and the covariance are beside it. statistic is as for
+        `export_coefficients`.
+        """
+        self._require_usable()
+        model, main = parse_model(self.model_text), Path(path)
+        if main.suffix != ".csv":
+            raise JobError(
+                f"ActivitySim needs a specification whose name ends with .csv, not {path}"
+            )
+        arguments = self.estimates, self.standard_errors, statistic, self.reference
+        texts = activitysim_model.format_component(
+            model,
+            self._columns,
+            activitysim.format_files(model, *arguments),
+            dict(zip(self.estimates, self._linear_covariance.tolist(), strict=True)),
+            main.stem,
+            segments,
+        )
+        files = {main.parent / f"{main.stem}{suffix}": text for suffix, text in texts.items()}
+        write_output_files(files, "a file for ActivitySim", activitysim.SIGNATURE)
+        return [output_path for output_path, text in files.items() if text]
+
+    def to_given_model(self) -> GivenCoefficients:
+        """Return the model with these estimates, as a task takes it."""
+        self._require_usable()
+        if not (self.job.converged and np.isfinite(self._covariance).all()):
+            raise JobError(f"job {self.job.job_id} has not converged")
+        covariance = self._linear_covariance.tolist()
+        return GivenCoefficients(
+            self.reference, self.model_text, self.estimates, covariance, self.job.job_id
+        )
+
     def _require_usable(self) -> None:
         if not (self.job.converged or self.job.partly_converged):
             raise JobError(f"job {self.job.job_id} has not converged, so its estimates are invalid")
@@ -204,24 +250,25 @@ class FitResult(JobResult, ModelEstimates):
         parameters = job.parameters.values()
         is_determined = np.array([item.standard_error is not None for item in parameters])
         values = np.where(is_determined, [item.estimate for item in parameters], np.nan)
-        self._linear_covariance = np.where(
+        linear_covariance = np.where(
             np.outer(is_determined, is_determined),
             np.array(details.covariance or np.nan, np.float64),
             np.nan,
         )
         # The job's standard errors allow for skew, and its covariance does not.
         errors = np.array([item.standard_error for item in parameters], np.float64)
-        linear_errors = np.sqrt(np.abs(np.diag(self._linear_covariance)))
+        linear_errors = np.sqrt(np.abs(np.diag(linear_covariance)))
         self._skew_factors = factors = np.divide(
             errors, linear_errors, out=np.ones_like(errors), where=linear_errors > 0
         )
-        covariance = np.outer(factors, factors) * self._linear_covariance
+        covariance = np.outer(factors, factors) * linear_covariance
         self._quadratic = details.quadratic and QuadraticModel(
             np.array(details.quadratic.inverse_hessian, np.float64),
             np.array(details.quadratic.noise_covariance, np.float64),
             details.quadratic.hessian_error,
         )
         ModelEstimates.__init__(self, job, details.model, values, covariance)
+        self._linear_covariance, self._columns = linear_covariance, details.columns
         self.standard_errors = dict(zip(job.parameters, errors.tolist(), strict=True))
 
     def restrict(self, *equations: str, drop: str | Iterable[str] = ()) -> "RestrictedResult":
@@ -258,6 +305,7 @@ class RestrictedResult(ModelEstimates):
         estimate = restrict_estimate(model, fit._values, fit._linear_covariance, restrictions)
         covariance = np.outer(fit._skew_factors, fit._skew_factors) * estimate.covariance
         super().__init__(fit.job, fit.model_text, estimate.values, covariance, restrictions)
+        self._linear_covariance, self._columns = estimate.covariance, fit._columns
         self.test = restrict_estimate(model, fit._values, fit._covariance, restrictions).test
         self.individual_tests = tuple(
             restrict_estimate(model, fit._values, fit._covariance, [equation]).test

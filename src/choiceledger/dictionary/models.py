@@ -25,6 +25,7 @@ from choiceledger.model.expressions import (
     COMPARISON_OPERATORS,
     Column,
     Expression,
+    Instant,
     LabelMatch,
     Operation,
     iterate_column_names,
@@ -110,6 +111,9 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
                 )
         case LabelMatch(name, label):
             _check_label(label, get_column(name, dictionary))
+        case Operation(_, (Column(name), Instant())):
+            if get_column(name, dictionary).type != "date":
+                raise ModelError(f"column {name!r} holds no dates, but is compared with one")
         case Operation(operator, (Column(name), other) | (other, Column(name))) if (
             operator in COMPARISON_OPERATORS
             and get_column(name, dictionary).type == "date"
@@ -117,7 +121,7 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
         ):
             raise ModelError(
                 f"column {name!r} holds dates, but is compared with the number {number:.12g}; "
-                f"write {name} == '2027-12-31', or give seconds since 1970"
+                f"write the date as '2027-12-31' in quotation marks, or give seconds since 1970"
             )
         case Operation() if comparison := match_number_comparison(expression):
             name, literal = comparison[0], format_label(comparison[1])

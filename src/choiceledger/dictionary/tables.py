@@ -7,7 +7,7 @@ import numpy as np
 from choiceledger.dictionary.models import check_expression, get_column
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import LabelMatch
+from choiceledger.model.expressions import LabelMatch, parse_data_expression
 from choiceledger.queries.records import Classification, TableDefinition
 
 # Up to this range, each value of an integer column is a class.
@@ -19,7 +19,10 @@ _INDICATOR_LABELS = ("0", "1")
 
 def resolve_table(table: TableDefinition, dictionary: Dictionary) -> TableDefinition:
     variable, is_partial = table.variable, False
-    if variable and table.statistic == "mean":
+    if variable and variable.is_expression:
+        is_partial = table.is_partial
+        check_expression(parse_data_expression(variable.column, ()), dictionary)
+    elif variable and table.statistic in ("mean", "quantile"):
         whole = _resolve_range(Classification(variable.column), dictionary).edges
         variable = _resolve_range(variable, dictionary)
         is_partial = len(whole) < 2 or variable.edges[0] > whole[0] or variable.edges[-1] < whole[1]
@@ -29,7 +32,7 @@ def resolve_table(table: TableDefinition, dictionary: Dictionary) -> TableDefini
         variable = _resolve_classes(variable, dictionary)
         is_partial = not variable.edges and len(variable.labels) != label_count
     segmentation = resolve_segmentation(table.segmentation, dictionary)
-    return TableDefinition(table.statistic, variable, segmentation, is_partial)
+    return TableDefinition(table.statistic, variable, segmentation, is_partial, table.levels)
 
 
 def resolve_segmentation(
@@ -39,6 +42,9 @@ def resolve_segmentation(
 
 
 def _resolve_classes(item: Classification, dictionary: Dictionary) -> Classification:
+    if item.is_expression:
+        check_expression(parse_data_expression(item.column, ()), dictionary)
+        return item
     column = get_column(item.column, dictionary)
     all_labels = _INDICATOR_LABELS if column.type == "indicator" else column.labels
     if all_labels or item.labels:
@@ -75,7 +81,8 @@ def _resolve_range(item: Classification, dictionary: Dictionary) -> Classificati
     column = get_column(item.column, dictionary)
     if column.type in ("category", "text"):
         raise ModelError(
-            f"column {column.name!r} holds labels, so it has no mean; ask for 'share {column.name}'"
+            f"column {column.name!r} holds labels, so it has no mean or quantile; "
+            f"ask for 'share {column.name}'"
         )
     limits = (0.0, 1.0) if column.type == "indicator" else (column.minimum, column.maximum)
     edges = tuple(limit for limit in limits if limit is not None)

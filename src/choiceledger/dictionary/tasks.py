@@ -2,10 +2,12 @@
 
 import contextlib
 import math
+import tomllib
 from collections.abc import Iterable, Set
 from typing import ClassVar, Self
 
 import msgspec
+import tomli_w
 from msgspec import UNSET
 from msgspec.structs import replace
 
@@ -86,19 +88,29 @@ class Task(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return size
 
 
-class FittedModelTask(Task, frozen=True):
-    """A task that applies the estimates of earlier fits."""
+class FittedModelTask(Task, frozen=True, kw_only=True):
+    """A task that applies the estimates of earlier fits. `resolve` adds filter to their models."""
 
     fits: tuple[FittedModel, ...]
+    filter: str | None = None
 
     def resolve(
         self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()
     ) -> Self:
-        fits = tuple(_resolve_fit(fit, dictionary, narrowed_columns) for fit in self.fits)
+        fits = tuple(
+            _resolve_fit(_add_filter(fit, self.filter), dictionary, narrowed_columns)
+            for fit in self.fits
+        )
         return replace(super().resolve(dictionary), fits=fits)
 
     def list_model_texts(self) -> list[str]:
         return [fit.model_text for fit in self.fits]
+
+    def measure_size(self) -> int:
+        size = super().measure_size()
+        with contextlib.suppress(ModelError):
+            size += measure_size([parse_data_expression(self.filter or "", ())], MAX_TASK_SIZE)
+        return size
 
 
 def check_task_size(task: Task) -> None:
@@ -173,6 +185,19 @@ def resolve_weight(weight: Weight | None, dictionary: Dictionary | None) -> Weig
     check_expression(Column(weight.column), dictionary)
     column = get_column(weight.column, dictionary)
     return Weight(column.name, weight.maximum if column.maximum is None else column.maximum)
+
+
+def _add_filter(fit: FittedModel, text: str | None) -> FittedModel:
+    if text is None:
+        return fit
+    try:
+        parse_data_expression(text, ())
+    except ModelError as error:
+        raise ModelError(f"filter: {error}") from None
+    table = tomllib.loads(fit.model_text.removeprefix("\ufeff"))
+    # The line breaks end any comments.
+    table["filter"] = f"({table['filter']}\n) and ({text}\n)" if "filter" in table else text
+    return replace(fit, model_text=tomli_w.dumps(table))
 
 
 def _resolve_fit(

@@ -5,6 +5,7 @@ compiled or executed.
 """
 
 import ast
+import datetime
 import re
 import warnings
 from collections.abc import Collection, Iterator
@@ -23,6 +24,11 @@ SERVICE_TEST_LIMIT = 1e30
 @dataclass(frozen=True)
 class Number:
     value: float
+
+
+@dataclass(frozen=True)
+class Instant(Number):
+    """A date in quotation marks, as seconds since 1970 in UTC."""
 
 
 @dataclass(frozen=True)
@@ -84,6 +90,14 @@ _OPERATORS: dict[type[ast.AST], str] = {
     ast.And: "logical_and",
     ast.Or: "logical_or",
 }
+_MIRRORED_OPERATORS: dict[type[ast.AST], type[ast.cmpop]] = {
+    ast.Lt: ast.Gt,
+    ast.LtE: ast.GtE,
+    ast.Gt: ast.Lt,
+    ast.GtE: ast.LtE,
+}
+_DATE = re.compile(r"\d{4}-\d\d-\d\d(?P<time>[T ]\d\d:.*)?")
+_DAY_SECONDS = 86_400
 CONDITION_OPERATORS = frozenset({*_OPERATORS.values(), "logical_not"})
 COMPARISON_OPERATORS = CONDITION_OPERATORS - {"logical_and", "logical_or", "logical_not"}
 _UNARY_FUNCTIONS = {"abs": "absolute", "exp": "exp", "log": "log", "sqrt": "sqrt"}
@@ -176,6 +190,23 @@ def _is_number_literal(node: ast.expr) -> bool:
     return isinstance(literal, ast.Constant) and type(literal.value) in (int, float)
 
 
+def _compare_with_date(operator: str, column: Expression, text: str) -> Expression:
+    """A date without a time is that whole day, as it is for ==."""
+    match = _DATE.fullmatch(text.strip().upper())
+    try:
+        time = datetime.datetime.fromisoformat(match[0] if match else "")
+    except ValueError:
+        raise ModelError(
+            f"{text!r} is not a date such as 2027-12-31 or 2027-12-31T08:15:00; other text can "
+            "only be compared by ==, != or in"
+        ) from None
+    seconds = time.replace(tzinfo=time.tzinfo or datetime.UTC).timestamp()
+    if match and not match["time"] and operator in ("less_equal", "greater"):
+        operator = "less" if operator == "less_equal" else "greater_equal"
+        seconds += _DAY_SECONDS
+    return Operation(operator, (column, Instant(seconds)))
+
+
 def _require_data(form: LinearForm, context: str) -> Expression:
     for name in filter(None, (*form, *iterate_references(form.get(None)))):
         raise ModelError(f"parameter {name!r} cannot appear in {context}")
@@ -257,6 +288,8 @@ class _Translator:
                 if any(map(_is_number_literal, node.values)):
                     raise ModelError("write 'a == 1 or a == 3' instead of 'a == 1 or 3'")
                 return {None: self._translate_call(_OPERATORS[type(node.op)], node.values, depth)}
+            case ast.Compare(ops=[ast.In() | ast.NotIn()]):
+                return {None: self._translate_membership(node, depth)}
             case ast.Compare() if all(type(operator) in _OPERATORS for operator in node.ops):
                 if len(node.ops) > 1:
                     raise ModelError("write 'a < b and b < c' instead of 'a < b < c'")
@@ -264,7 +297,7 @@ class _Translator:
             case ast.Call(func=ast.Name(id=name), keywords=[]):
                 return {None: self._translate_function(name, node.args, depth)}
             case ast.Constant(value=str()):
-                raise ModelError("text can only be compared with a column, by == or !=")
+                raise ModelError("text can only be compared with a column, by ==, != or in")
             case ast.Tuple():
                 raise ModelError("unexpected ','; write decimals with a point, as in 0.5")
         raise ModelError(f"unsupported syntax: {type(getattr(node, 'op', node)).__name__}")
@@ -298,7 +331,27 @@ class _Translator:
                 assert isinstance(column, Column)
                 test = LabelMatch(column.name, label)
                 return test if isinstance(operator, ast.Eq) else Operation("logical_not", (test,))
+            case _, ast.Constant(value=str()), ast.Name():
+                mirrored = ast.Compare(right, [_MIRRORED_OPERATORS[type(operator)]()], [left])
+                return self._translate_comparison(mirrored, depth)
+            case _, ast.Name(), ast.Constant(value=str(text)):
+                operand = _require_data(self.translate(left, depth), "a comparison")
+                return _compare_with_date(_OPERATORS[type(operator)], operand, text)
         return self._translate_call(_OPERATORS[type(operator)], [left, right], depth)
+
+    def _translate_membership(self, node: ast.Compare, depth: int) -> Expression:
+        match node.comparators[0]:
+            case ast.Tuple(elts=items) | ast.List(elts=items) | ast.Set(elts=items):
+                pass
+            case item:
+                items = [item]
+        is_literal = (_is_number_literal(x) or isinstance(x, ast.Constant) for x in items)
+        if not (isinstance(node.left, ast.Name) and items and all(is_literal)):
+            raise ModelError("'in' takes a column and values, as in purpose in ('work', 'school')")
+        equations = (ast.Compare(node.left, [ast.Eq()], [item]) for item in items)
+        tests = tuple(self._translate_comparison(item, depth) for item in equations)
+        test = Operation("logical_or", tests) if tests[1:] else tests[0]
+        return test if isinstance(node.ops[0], ast.In) else Operation("logical_not", (test,))
 
     def _translate_function(self, name: str, arguments: list[ast.expr], depth: int) -> Expression:
         if name in _UNARY_FUNCTIONS:

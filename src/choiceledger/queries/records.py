@@ -92,14 +92,18 @@ class Weight(_Record, frozen=True):
 
 
 class Classification(_Record, frozen=True, omit_defaults=True):
-    """Divides trips by a column: by its labels, or else by cutting at each of the edges."""
+    """Divides trips by a column: by its labels, or else by cutting at each of the edges.
+
+    With is_expression, column is an expression in parentheses.
+    """
 
     column: str
     labels: tuple[str, ...] = ()
     edges: tuple[float, ...] = ()
+    is_expression: bool = False
 
 
-TableStatistic = Literal["count", "share", "mean"]
+TableStatistic = Literal["count", "share", "mean", "quantile"]
 
 
 class TableDefinition(_Record, frozen=True, omit_defaults=True):
@@ -108,12 +112,14 @@ class TableDefinition(_Record, frozen=True, omit_defaults=True):
     Attributes:
         variable: for shares, the classes; for a mean, the column, with its valid range as edges.
         is_partial: whether variable leaves out some of the column's valid values.
+        levels: of quantiles, whose variable is as for a mean.
     """
 
     statistic: TableStatistic
     variable: Classification | None = None
     segmentation: tuple[Classification, ...] = ()
     is_partial: bool = False
+    levels: tuple[float, ...] = ()
 
 
 class Move(_Record, frozen=True, array_like=True):

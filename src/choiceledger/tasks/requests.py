@@ -21,6 +21,8 @@ if TYPE_CHECKING:
     from choiceledger.queries.records import FittedModel, Weight
 
 TableTexts = Annotated[tuple[str, ...], msgspec.Meta(max_length=100)]
+# Starts the `FittedModel.job_id` of given coefficients. No job ID has a space.
+GIVEN_PREFIX = "given "
 # tomllib takes time and memory quadratic in the parts of a dotted key, which lie on one line.
 _MAX_PERIODS_PER_LINE = 512
 
@@ -42,6 +44,55 @@ class EarlierJobs(Protocol):
 
     def get_fitted_model(self, job_id: str) -> "FittedModel":
         """Return a fit or a calibration that has converged."""
+
+    def count_residents(self) -> int:
+        """Return the number who are enrolled."""
+
+
+class GivenCoefficients(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A model file with values that no job has estimated as they are.
+
+    Attributes:
+        name: shown in place of a job's ID.
+        values: those of all parameters that model does not fix.
+        covariance: in the order of values. Without one, they count as exact.
+        source: the fit that they were derived from, if any.
+    """
+
+    name: Annotated[str, msgspec.Meta(max_length=1000)]
+    model: str
+    values: dict[str, float]
+    covariance: list[list[float]] = []
+    source: str | None = None
+
+
+# A finished job's ID, or a model.
+ModelReference = str | GivenCoefficients
+
+
+def parse_reference(reference: ModelReference) -> "str | FittedModel":
+    """Do the part of `find_fitted_model` that may take long."""
+    from choiceledger.tasks.common.given_models import create_fitted_model
+
+    if isinstance(reference, str):
+        return reference
+    check_periods(reference.model)
+    return create_fitted_model(reference)
+
+
+def find_fitted_model(
+    jobs: EarlierJobs, reference: ModelReference, parsed: "str | FittedModel"
+) -> "FittedModel":
+    from choiceledger.tasks.common.given_models import add_outage_covariance
+
+    if isinstance(parsed, str):
+        return jobs.get_fitted_model(parsed)
+    assert isinstance(reference, GivenCoefficients)
+    if reference.source is None:
+        return msgspec.structs.replace(parsed, cohort_size=jobs.count_residents())
+    source = jobs.get_fitted_model(reference.source)
+    fit = add_outage_covariance(parsed, source, jobs.get_start(reference.source)[1])
+    return msgspec.structs.replace(fit, cohort_size=source.cohort_size)
 
 
 class TaskRequest(msgspec.Struct, frozen=True, tag_field="kind", forbid_unknown_fields=True):

@@ -3,12 +3,19 @@
 import math
 import re
 from collections.abc import Iterable
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
+import msgspec
 
 from choiceledger.api import tasks
-from choiceledger.cli.options import print_result
+from choiceledger.cli.options import FILE, client_options, print_result
+from choiceledger.cli.research.given_models import (
+    model_options,
+    predict_on_file,
+    read_model_options,
+)
 from choiceledger.cli.research.submission import follow_job, job_options, pass_client
 
 if TYPE_CHECKING:
@@ -32,6 +39,9 @@ _by_option = click.option(
     multiple=True,
     metavar="COLUMNS",
     help="The segments of one table, such as 'purpose, age(18, 65)'. Repeatable.",
+)
+_filter_option = click.option(
+    "--filter", "trip_filter", metavar="EXPRESSION", help="Use only the trips on which it is true."
 )
 _weight_option = click.option(
     "--weight", metavar="COLUMN", help="Each trip's weight.  [default: that of the model]"
@@ -72,15 +82,27 @@ def _parse_share(text: str) -> float:
 
 
 def _run_task(
-    client: "Client", task: tasks.TaskRequest, as_json: bool, detach: bool, **options: Any
+    client: "Client",
+    task: tasks.TaskRequest,
+    as_json: bool,
+    detach: bool,
+    trip_filter: str | None = None,
+    **options: Any,
 ) -> None:
+    task = msgspec.structs.replace(task, filter=trip_filter)
     follow_job(client, client.submit_task(task, **options).job_id, as_json, detach)
 
 
 @click.command("tabulate")
 @click.argument("tables", nargs=-1, required=True, metavar="TABLE...")
-@click.option("--filter", "trip_filter", metavar="EXPRESSION", help="The trips to describe.")
+@_filter_option
 @click.option("--weight", metavar="COLUMN", help="Each trip's weight.")
+@click.option(
+    "--between",
+    nargs=2,
+    metavar="FIRST SECOND",
+    help="Two expressions, such as two periods. Adds each result's difference, second minus first.",
+)
 @click.option("--dry-run", is_flag=True, help="Show each table's expected noise; spends nothing.")
 @job_options
 @pass_client
@@ -90,6 +112,7 @@ def tabulate_command(
     dry_run: bool,
     trip_filter: str | None = None,
     weight: str | None = None,
+    between: tuple[str, str] | None = None,
     **options: Any,
 ) -> None:
     """Count trips, and give shares and means by segment.
@@ -100,15 +123,24 @@ def tabulate_command(
       'share choice by purpose, age(18, 35, 65)'
       'histogram distance_km(1, 2, 5, 10) by choice'
       'mean distance_km by choice'
+      'mean (60 * distance_km / time_drive)(0, 130) by (age >= 65)'
+      'median distance_km' or 'quantiles 0.1, 0.9 of distance_km by choice'
     """
     if not dry_run:
-        _run_task(client, tasks.TabulationRequest(tables, trip_filter, weight), **options)
+        _run_task(
+            client,
+            tasks.TabulationRequest(tables, None, weight, between),
+            trip_filter=trip_filter,
+            **options,
+        )
         return
     from choiceledger.client.reporting.analysis_tables import format_noise_forecasts
     from choiceledger.client.reporting.tables import format_plan
 
     as_json, _ = options.pop("as_json"), options.pop("detach")
-    plan = client.tabulate(tables, filter=trip_filter, weight=weight, dry_run=True, **options)
+    plan = client.tabulate(
+        tables, filter=trip_filter, weight=weight, between=between, dry_run=True, **options
+    )
     print_result(plan, f"{format_plan(plan)}\n\n{format_noise_forecasts(plan)}".rstrip(), as_json)
 
 
@@ -122,6 +154,7 @@ def tabulate_command(
     metavar=f"'{_TERM_FORM}'",
     help="A candidate, such as 'b_rain = walk: rain; bike: rain'. Repeatable up to 20 times.",
 )
+@_filter_option
 @job_options
 @pass_client
 def screen_command(client: "Client", fit: str, terms: tuple[str, ...], **options: Any) -> None:
@@ -133,20 +166,22 @@ def screen_command(client: "Client", fit: str, terms: tuple[str, ...], **options
 
 
 @click.command("validate")
-@_fit_argument
+@model_options
 @_by_option
 @_weight_option
+@_filter_option
 @job_options
 @pass_client
 def validate_command(
-    client: "Client", fit: str, by: tuple[str, ...], weight: str | None = None, **options: Any
+    client: "Client", by: tuple[str, ...], weight: str | None = None, **options: Any
 ) -> None:
     """Compare a fit's predicted shares with the observed."""
+    fit = client.get_model_reference(read_model_options(options))
     _run_task(client, tasks.ValidationRequest(fit, by, weight), **options)
 
 
 @click.command("calibrate")
-@_fit_argument
+@model_options
 @click.option(
     "--target",
     "targets",
@@ -155,10 +190,11 @@ def validate_command(
     help="Every mode's share of the trips. Repeatable.  [default: the observed shares]",
 )
 @_weight_option
+@_filter_option
 @job_options
 @pass_client
 def calibrate_command(
-    client: "Client", fit: str, targets: tuple[str, ...], weight: str | None = None, **options: Any
+    client: "Client", targets: tuple[str, ...], weight: str | None = None, **options: Any
 ) -> None:
     """Adjust a fit's constants to target or observed shares.
 
@@ -170,11 +206,12 @@ def calibrate_command(
     shares = {mode: _parse_share(text) for mode, text in pairs.items()}
     if targets and not shares:
         raise click.UsageError(f"--target is empty; expected {_TARGET_FORM}")
+    fit = client.get_model_reference(read_model_options(options))
     _run_task(client, tasks.CalibrationRequest(fit, shares, weight), **options)
 
 
 @click.command("predict")
-@_fit_argument
+@model_options
 @click.option(
     "--set",
     "changes",
@@ -208,11 +245,25 @@ def calibrate_command(
     help="Add the distance by mode, given a trip's length, such as distance_km.",
 )
 @_weight_option
+@_filter_option
+@click.option(
+    "--on",
+    "trip_path",
+    type=FILE,
+    help="Predict the trips in this file instead, locally. It needs no budget and spends nothing.",
+)
+@click.option("--dictionary", "dictionary_path", type=FILE, help="With --on: its codes and ranges.")
+@click.option(
+    "--output", "output_path", type=FILE, help="With --on: write each trip's probabilities."
+)
 @job_options
-@pass_client
+@client_options
 def predict_command(
-    client: "Client",
-    fit: str,
+    config_path: Path | None,
+    operator_name: str | None,
+    trip_path: Path | None,
+    dictionary_path: Path | None,
+    output_path: Path | None,
     changes: tuple[str, ...],
     scenarios: tuple[str, ...],
     by: tuple[str, ...],
@@ -222,14 +273,26 @@ def predict_command(
     weight: str | None = None,
     **options: Any,
 ) -> None:
-    """Predict and appraise scenarios with a fit."""
+    """Predict and appraise scenarios with a fit, a restricted model or given coefficients."""
+    from choiceledger.client.client import Client
+
+    options = {name: value for name, value in options.items() if value is not None}
+    for name in ("purpose", "epsilon"):
+        if (name in options) == bool(trip_path):
+            raise click.UsageError(
+                f"--on starts no job; remove --{name}"
+                if trip_path
+                else f"Missing option '--{name}'."
+            )
+    if (dictionary_path or output_path) and not trip_path:
+        raise click.UsageError("--dictionary and --output need --on")
     named_changes = {
         name: _parse_pairs(text.split(";"), "=", _CHANGE_FORM)
         for name, text in _parse_pairs(scenarios, ":", _SCENARIO_FORM).items()
     }
     unnamed_changes = _parse_pairs(changes, "=", _CHANGE_FORM)
     task = tasks.PredictionRequest(
-        fit,
+        read_model_options(options),
         unnamed_changes,
         named_changes,
         weight,
@@ -237,25 +300,43 @@ def predict_command(
         surplus,
         _parse_amounts(revenue),
         _parse_amounts(distance),
+        options.get("trip_filter"),
     )
-    _run_task(client, task, **options)
+    if trip_path and not isinstance(task.fit, str):
+        predict_on_file(None, task, trip_path, dictionary_path, output_path, options["as_json"])
+        return
+    with Client(config_path, operator=operator_name) as client:
+        if trip_path:
+            predict_on_file(
+                client, task, trip_path, dictionary_path, output_path, options["as_json"]
+            )
+        else:
+            task = msgspec.structs.replace(task, fit=client.get_model_reference(task.fit))
+            _run_task(client, task, **options)
+
+
+for _parameter in predict_command.params:
+    _parameter.required &= _parameter.name not in ("purpose", "epsilon")
 
 
 @click.command("elasticities")
-@_fit_argument
+@model_options
 @click.argument("columns", nargs=-1, required=True, metavar="COLUMN...")
 @_weight_option
+@_filter_option
 @job_options
 @pass_client
 def elasticities_command(
-    client: "Client", fit: str, columns: tuple[str, ...], weight: str | None = None, **options: Any
+    client: "Client", columns: tuple[str, ...], weight: str | None = None, **options: Any
 ) -> None:
     """Estimate how each mode's share responds to columns."""
+    fit = client.get_model_reference(read_model_options(options))
     _run_task(client, tasks.ElasticityRequest(fit, columns, weight), **options)
 
 
 @click.command("compare")
 @click.argument("fits", nargs=2, metavar="FIRST_JOB SECOND_JOB", type=_convert_fit_id)
+@_filter_option
 @job_options
 @pass_client
 def compare_command(client: "Client", fits: tuple[str, str], **options: Any) -> None:

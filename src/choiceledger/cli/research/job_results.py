@@ -110,12 +110,40 @@ def print_table(
     type=_statistic_choice,
     help="Replace each random coefficient with one value. This changes the model's forecasts.",
 )
+@click.option(
+    "--format",
+    "export_format",
+    type=click.Choice(["coefficients", "activitysim"], case_sensitive=False),
+    default="coefficients",
+    help="activitysim makes FILE the utility specification, with all other files beside it.",
+)
+@click.option(
+    "--segment",
+    "segments",
+    multiple=True,
+    help="A column of ActivitySim's template. Repeatable.  [default: its example's purposes]",
+)
 @pass_client
 def export_coefficients(
-    client: "Client", reference: str, path: Path, as_json: bool, **options: Any
+    client: "Client",
+    reference: str,
+    path: Path,
+    export_format: str,
+    segments: tuple[str, ...],
+    as_json: bool,
+    **options: Any,
 ) -> None:
-    """Write an ActivitySim coefficient file, with any nests and random coefficients beside it."""
-    paths = list(map(str, client.get_estimates(reference).export_coefficients(path, **options)))
+    """Write ActivitySim's coefficient file, or a whole mode choice component."""
+    if segments and export_format != "activitysim":
+        raise click.UsageError("--segment needs --format activitysim")
+    estimates = client.get_estimates(reference)
+    export = (
+        estimates.export_activitysim
+        if export_format == "activitysim"
+        else estimates.export_coefficients
+    )
+    options |= {"segments": segments} if segments else {}
+    paths = list(map(str, export(path, **options)))
     print_result({"path": paths[0], "paths": paths}, f"Wrote {', '.join(paths)}.", as_json)
 
 

@@ -24,8 +24,8 @@ from choiceledger.model.structure import Model, Nest
 
 SIGNATURE = "# Coefficients exported by choiceledger"
 
-_ANNOTATION_SUFFIX, _NEST_SUFFIX = "_annotate_persons.csv", "_nests.yaml"
-EXTRA_SUFFIXES = _ANNOTATION_SUFFIX, _NEST_SUFFIX
+ANNOTATION_SUFFIX, NEST_SUFFIX = "_annotate_persons.csv", "_nests.yaml"
+EXTRA_SUFFIXES = ANNOTATION_SUFFIX, NEST_SUFFIX
 # The Box-Muller transform. `rng.normal_for_df` consumes more of a person's uniform numbers than it
 # counts, so successive calls are correlated.
 _STANDARD_NORMAL = (
@@ -59,7 +59,7 @@ def format_files(
         if not statistic and item.standard_deviation and parameters[item.standard_deviation.name]
     ]
     comments = [
-        f"# {item.name} is drawn for each person by the file that ends with {_ANNOTATION_SUFFIX}"
+        f"# {item.name} is drawn for each person by the file that ends with {ANNOTATION_SUFFIX}"
         if item.name in drawn_names
         else f"# {item.name} is the {statistic or 'median'} of a {item.distribution} coefficient"
         for item in model.random_coefficients
@@ -74,7 +74,7 @@ def format_files(
             rows[key] = f"{key},{float(values[name]):.8g},{'T' if flag else 'F'}"
     files = {"": [*comments, "coefficient_name,value,constrain", *rows.values()]}
     if drawn_names:
-        files[_ANNOTATION_SUFFIX] = _list_annotations(model, parameters, drawn_names)
+        files[ANNOTATION_SUFFIX] = _list_annotations(model, parameters, drawn_names)
     if model.nests:
         used_names = {alternative.name for alternative in model.alternatives}
         root = _describe_nest(
@@ -82,7 +82,7 @@ def format_files(
             Nest("root", "", list_root_members(model.nests, len(model.alternatives))),
             used_names,
         )
-        files[_NEST_SUFFIX] = [
+        files[NEST_SUFFIX] = [
             "NESTS:",
             *(f"  {x}" for x in json.dumps(root, indent=2).split("\n")),
         ]

@@ -25,6 +25,10 @@ _EXPLANATIONS = {
     "residents": "the residents with a trip in the segment, weighted if the job is",
     "trips": "their trips in the segment, weighted if the job is",
     "mean": "the mean over the segment's trips",
+    "quantile": "the value that this fraction of the segment's trips do not exceed",
+    "first": "the result for the trips on which the first expression is true",
+    "second": "the same for the second expression",
+    "second_minus_first": "their difference; its interval allows for residents who are in both",
     "share": "the fraction of the trips",
     "scenario_share": "the predicted fraction of the trips under the scenario",
     "change": "the share under the scenario minus the share as recorded",
@@ -80,6 +84,18 @@ def create_analysis_tables(job: JobStatus) -> list[Table]:
     return [Table("Statistics", rows, notes=_explain_names(job.statistics))] if rows[1:] else []
 
 
+def format_local_tables(
+    tables: Iterable[ResultTable], trip_count: int, warnings: Iterable[str]
+) -> str:
+    parts = [f"{trip_count:,} trips. The standard error covers the coefficients' uncertainty."]
+    parts += [f"WARNING: {text}" for text in warnings]
+    for table in tables:
+        rows = [[*table.key_names, "Value", "Std. error", "95% lower", "95% upper"]]
+        rows += [[*row.keys, *_format_numbers(row, False, False)[:4]] for row in table.rows]
+        parts.append(f"{table.title}\n{format_table(rows, len(table.key_names))}")
+    return "\n\n".join(parts)
+
+
 def format_noise_forecasts(plan: TabulationPlan) -> str:
     if not plan.tables:
         return ""
@@ -108,6 +124,7 @@ def describe_task(task: Mapping[str, Any]) -> list[Row]:
         ("Revenue", _format_pairs(task.get("revenue", ""), ": ")),
         ("Distance", _format_pairs(task.get("distance", ""), ": ")),
         ("Columns", ", ".join(task.get("columns", ()))),
+        *zip(("First", "Second"), task.get("between", ()), strict=False),
         ("Filter", task.get("filter")),
         ("Weight", (task.get("weight") or {}).get("column")),
     ]

@@ -39,7 +39,10 @@ MAX_ALTERNATIVE_NAME_BYTES = 200
 
 
 class ModelAnalysis(Analysis):
-    """An analysis of one fit. weight, if given, replaces the model's."""
+    """An analysis of one fit. weight, if given, replaces the model's.
+
+    A subclass may add alternatives to model. fitted_model still selects the trips.
+    """
 
     def __init__(self, fit: FittedModel, weight: Weight | None = None) -> None:
         model = parse_model(fit.model_text)
@@ -47,7 +50,8 @@ class ModelAnalysis(Analysis):
             model = dataclasses.replace(
                 model, weight_column=weight.column, max_weight=weight.maximum
             )
-        self.model, self.cohort_size = model, fit.cohort_size
+        self.model = self.fitted_model = model
+        self.cohort_size = fit.cohort_size
         self.alternative_names = tuple(alternative.name for alternative in model.alternatives)
         if max(len(name.encode()) for name in self.alternative_names) > MAX_ALTERNATIVE_NAME_BYTES:
             raise ModelError(
@@ -60,7 +64,7 @@ class ModelAnalysis(Analysis):
         self.selects_residents = has_selection(model) or fit.can_omit_trips is True
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
-        return find_choice_trips(self.model, diaries)
+        return find_choice_trips(self.fitted_model, diaries)
 
     def create_ratio(
         self, name: str, denominator: str, total: float | None = None, cost: float = 1.0

@@ -7,9 +7,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from choiceledger.base.bounded_memory import count_as_bounded_memory
+from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.data.design import build_design
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.data.weights import compute_trip_weights
+from choiceledger.model.expressions import ONE
 from choiceledger.model.prediction import ChoicePredictor, TripPredictions
 from choiceledger.privacy.clipping import clear_values
 from choiceledger.queries.radial_code import FloatArray
@@ -77,14 +79,21 @@ class PredictionSummer:
         )
         self._diaries = select_columns(diaries, analysis.column_names)
 
-    def compute_sums(self, segmentations: Sequence[Segmentation]) -> list[PredictedSums]:
-        """Sum over the trips that the fit would use."""
+    def compute_sums(
+        self, segmentations: Sequence[Segmentation], *, needs_choice: bool = True
+    ) -> list[PredictedSums]:
+        """Sum over the trips that the fit would use. Without needs_choice, its filter decides."""
         analysis, diaries = self._analysis, self._diaries
         # The predictor evaluates the utilities, so this design has only the choices and the filter.
-        model = replace(select_terms(analysis.model, ()), weight_column=None, max_weight=1.0)
+        model = replace(select_terms(analysis.fitted_model, ()), weight_column=None, max_weight=1.0)
         design = build_design(model, diaries)
         targets = [SegmentSums(segmentation, diaries) for segmentation in segmentations]
-        predictions, is_usable, is_counted = self._sum_predictions(targets, design.is_usable)
+        is_selected = design.is_usable
+        if not needs_choice:
+            is_selected = np.abs(ColumnReader(diaries).evaluate_expression(model.filter or ONE)) > 0
+        predictions, is_usable, is_counted = self._sum_predictions(targets, is_selected)
+        # Trips that the user holds must not be left out unnoticed.
+        is_usable = is_usable if needs_choice else is_selected
         gradients = self._sum_gradients(targets, is_counted)
         results, weights = [], self._weights * is_counted
         for target, *predicted in zip(targets, predictions, gradients, strict=True):
@@ -95,7 +104,7 @@ class PredictionSummer:
                 ],
                 axis=2,
             )
-            trips = choices.sum(axis=2, keepdims=True)
+            trips = target.sum_trips(weights)
             undefined_trips = target.sum_trips(self._weights * (is_usable & ~is_counted))
             named_sums = map(self._split_categories, predicted)
             results.append(PredictedSums(trips, undefined_trips, choices, *named_sums))

@@ -1,5 +1,6 @@
 """Divides trips into segments, and sums values by resident and segment."""
 
+import functools
 import itertools
 import math
 from collections.abc import Sequence
@@ -11,7 +12,15 @@ from choiceledger.base.names import compute_name_key
 from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Column
+from choiceledger.model.expressions import (
+    CONDITION_OPERATORS,
+    Column,
+    Expression,
+    LabelMatch,
+    Operation,
+    iterate_column_names,
+    parse_data_expression,
+)
 from choiceledger.model.structure import normalize_label
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Classification
@@ -24,12 +33,17 @@ MAX_SEGMENT_NAME_BYTES = 1000
 
 
 class Segmentation:
-    """Every combination of one class of each classification. Without any, one segment."""
+    """Every combination of one class of each classification. Without any, one segment.
+
+    column_names label the classifications, and read_names are the diary columns that they read.
+    """
 
     def __init__(self, classifications: Sequence[Classification]) -> None:
-        self._classifications = classifications
+        self._classifications = classifications = [*map(_add_condition_classes, classifications)]
         self._labels = [_list_labels(item) for item in classifications]
         self.column_names = tuple(item.column for item in classifications)
+        expressions = map(parse_variable, classifications)
+        self.read_names = tuple(name for x in expressions for name in iterate_column_names(x))
         self.segment_count = math.prod(map(len, self._labels))
         if self.segment_count > MAX_CELL_COUNT:
             raise ModelError(
@@ -118,6 +132,26 @@ def validate_titles(titles: Sequence[str]) -> None:
             )
 
 
+@functools.lru_cache(maxsize=256)
+def parse_variable(item: Classification) -> Expression:
+    return parse_data_expression(item.column, ()) if item.is_expression else Column(item.column)
+
+
+def is_condition(item: Classification) -> bool:
+    """Return whether item is an expression whose values are 0 and 1."""
+    expression = parse_variable(item)
+    is_operation = isinstance(expression, Operation) and expression.operator in CONDITION_OPERATORS
+    return is_operation or isinstance(expression, LabelMatch)
+
+
+def _add_condition_classes(item: Classification) -> Classification:
+    if item.is_expression and item.labels and not item.edges:
+        raise ModelError(f"the expression {item.column} takes cut points, not labels")
+    if is_condition(item) and not item.edges:
+        return Classification(item.column, ("0", "1"), (0.5,), is_expression=True)
+    return item
+
+
 def _list_labels(classification: Classification) -> Sequence[str]:
     column, labels, edges = classification.column, classification.labels, classification.edges
     class_count = len(labels) or len(edges) + 1
@@ -149,7 +183,7 @@ def _classify_column(reader: ColumnReader, classification: Classification) -> ND
             matches = reader.match_labels(classification.column, indexes).astype(np.int16)
             classes = np.maximum(classes, (matches >= 0) * np.int16(start) + matches)
         return classes
-    values = reader.evaluate_expression(Column(classification.column))
+    values = reader.evaluate_expression(parse_variable(classification))
     classes = np.ones(len(values), np.int16)
     for edge in classification.edges:
         classes += values >= edge

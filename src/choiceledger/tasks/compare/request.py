@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 
 class ComparisonRequest(TaskRequest, frozen=True, tag="compare"):
     fits: tuple[str, str]
+    filter: str | None = None
 
     def create_task(self, jobs: EarlierJobs, parsed: Any) -> "Task":
         from choiceledger.tasks.calibrate.record import CalibrationTask
@@ -24,9 +25,10 @@ class ComparisonRequest(TaskRequest, frozen=True, tag="compare"):
         if self.fits[0] == self.fits[1]:
             raise RequestError("a comparison needs two different jobs")
         first, second = (
+            # A Wald test describes the trips of the fit, and its own estimates.
             msgspec.structs.replace(fit, covariance=b"")
-            if isinstance(jobs.get_task(fit.job_id), CalibrationTask)
+            if self.filter is not None or isinstance(jobs.get_task(fit.job_id), CalibrationTask)
             else fit
             for fit in map(jobs.get_fitted_model, self.fits)
         )
-        return ComparisonTask((first, second))
+        return ComparisonTask((first, second), filter=self.filter)

@@ -9,10 +9,11 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
+from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.errors import ModelError
+from choiceledger.model.expressions import ONE
 from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
-from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
@@ -24,8 +25,8 @@ from choiceledger.tasks.common.minimum_count import COUNT_STAGE, confirm_count
 from choiceledger.tasks.common.models import (
     ModelAnalysis,
     merge_column_names,
-    parse_expression,
-    validate_changed_columns,
+    parse_mode_expressions,
+    select_columns,
 )
 from choiceledger.tasks.common.predicted_sums import PredictionSummer
 from choiceledger.tasks.common.segments import Segmentation, validate_titles
@@ -40,8 +41,9 @@ from choiceledger.tasks.handlers import (
 )
 from choiceledger.tasks.predict import measures
 from choiceledger.tasks.predict.lognormal_surplus import TiltedPredictor, compute_skew_margins
+from choiceledger.tasks.predict.new_modes import PRIVATE_PREFIX, NewModes
 from choiceledger.tasks.predict.record import PredictionTask
-from choiceledger.tasks.ratios.estimates import RatioEstimate
+from choiceledger.tasks.ratios.estimates import RatioEstimate, create_empty_estimate
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import validate_size
 from choiceledger.tasks.ratios.sums import (
@@ -54,6 +56,10 @@ from choiceledger.tasks.ratios.sums import (
 
 MAX_SCENARIO_COUNT = 16
 
+# By segmentation, then by the name of the output.
+_OutputRatios = Mapping[Segmentation, Mapping[str, Ratio]]
+# One trip's simulated probability is then within about 0.01.
+_TRIP_DRAW_COUNT, _CHUNK_ELEMENT_COUNT = 256, 2**16
 _SCENARIO_NAME = re.compile(r"\w[\w %+-]{0,63}")
 _UNDEFINED_RATIO = Ratio("undefined", "usable trips", (1, 1), cost=0.1, is_reported=False)
 _MIN_REPORTED_UNDEFINED_SHARE = 5e-4
@@ -74,28 +80,33 @@ _TOO_FEW_ESTIMATE = Estimate(
 
 
 class Prediction(ModelAnalysis):
-    def __init__(self, task: PredictionTask) -> None:
+    def __init__(self, task: PredictionTask, *, is_private: bool = True) -> None:
+        """Without is_private, only the methods for trips that need no privacy may be called."""
         super().__init__(task.fits[0], task.weight)
-        self._scenarios = _parse_scenarios(task, self.model)
+        self._new_modes = modes = NewModes(
+            task.fits[0].model_text, self.model, _list_scenarios(task)
+        )
+        self.model, self._scenarios = modes.model, modes.scenarios
+        self.alternative_names = tuple(item.name for item in self.model.alternatives)
         self._surplus: measures.ConsumerSurplus | None = None
         self._measures = self._create_measures(task)
         expressions = [item for measure in self._measures for item in measure.expressions]
-        for scenario in self._scenarios.values():
-            validate_changed_columns(self.model, tuple(scenario), expressions)
+        modes.validate_columns(expressions)
         expressions += [item for scenario in self._scenarios.values() for item in scenario.values()]
         segmentations = [Segmentation(items) for items in ((), *task.segmentations)]
         validate_titles([item.format_title("Predicted shares") for item in segmentations])
-        names = [name for item in segmentations for name in item.column_names]
-        self.column_names = merge_column_names([*self.column_names, *names], expressions)
+        segment_names = [name for item in segmentations for name in item.read_names]
+        names = merge_column_names([*self.column_names, *segment_names], expressions)
+        self.column_names = tuple(x for x in names if not x.startswith(PRIVATE_PREFIX))
         self._outputs = [output for measure in self._measures for output in measure.outputs]
-        # By segmentation, then by the name of the output.
         self._output_ratios = {
             item: {output.name: self._create_output_ratio(output, item) for output in self._outputs}
             for item in segmentations
         }
         self._ratios = [ratio for item in self._output_ratios.values() for ratio in item.values()]
         self._ratios += [_UNDEFINED_RATIO] * bool(expressions)
-        validate_size(self._ratios)
+        if is_private:
+            validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         estimator = RatioEstimator(self._ratios)
@@ -114,32 +125,14 @@ class Prediction(ModelAnalysis):
         yield from estimator.measure_centres()
         yield from estimator.choose_caps()
         yield from estimator.measure_sums()
-        self._widen_surpluses(estimator.estimates)
-        tables = [
-            _create_table(
-                layout,
-                segmentation,
-                [estimator.estimates[ratios[name].name] for name in layout.output_names],
-            )
-            for segmentation, ratios in self._output_ratios.items()
-            for measure in self._measures
-            for layout in measure.tables
-        ]
+        tables = self._create_tables(estimator.estimates, self._output_ratios)
         warnings = rows.list_cap_warnings(estimator.list_caps())
         if omissions:
             warnings[:0] = _list_warnings(estimator.estimates[_UNDEFINED_RATIO.name], omissions)
         return rows.create_estimate(tables, estimator.last_answer, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        summer = PredictionSummer(
-            self,
-            self._create_predictor([{}, *self._scenarios.values()]),
-            self._compute_values,
-            {output.name: output.category_count for output in self._outputs},
-            diaries,
-            generator,
-        )
-        all_sums = summer.compute_sums(list(self._output_ratios))
+        all_sums = self._create_summer(diaries, generator).compute_sums(list(self._output_ratios))
         result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})
         usable_trips = all_sums[0].trips + all_sums[0].undefined_trips
         result.values[_UNDEFINED_RATIO.denominator] = usable_trips
@@ -161,16 +154,79 @@ class Prediction(ModelAnalysis):
 
         return compute_blocks
 
+    def compute_exact_tables(self, diaries: Diaries) -> tuple[list[ResultTable], float]:
+        """Return the tables of trips that need no privacy, and the share of them that is undefined.
+
+        The trips need no choice.
+        """
+        summer = self._create_summer(diaries, np.random.default_rng(0))
+        all_sums, tables = summer.compute_sums([*self._output_ratios], needs_choice=False), []
+        for sums, (segmentation, ratios) in zip(all_sums, self._output_ratios.items(), strict=True):
+            counts = sums.trips.sum(axis=0)
+            counts, estimates = np.where(counts > 0, counts, np.nan), {}
+            for name, ratio in ratios.items():
+                estimates[ratio.name] = estimate = create_empty_estimate(ratio)
+                estimate.values = sums.predictions[name].sum(axis=0) / counts
+                estimate.gradients = sums.gradients[name].sum(axis=0) / counts[..., np.newaxis]
+            tables += self._create_tables(estimates, {segmentation: ratios})
+        defined, undefined = all_sums[0].trips.sum(), all_sums[0].undefined_trips.sum()
+        return tables, float(undefined / (defined + undefined)) if defined else 1.0
+
+    def compute_probabilities(self, diaries: Diaries) -> dict[str, FloatArray]:
+        """Return each trip's probabilities by the names of the shares, or NaN if it has none."""
+        model, generator = self.model, np.random.default_rng(0)
+        predictor = ChoicePredictor(model, [self._new_modes.recorded, *self._scenarios.values()])
+        draw_count = _TRIP_DRAW_COUNT if model.random_coefficients else 1
+        parameters, parts = np.array([self.parameter_values]), []
+        chunk_size = _CHUNK_ELEMENT_COUNT // draw_count
+        diaries = select_columns(diaries, self.column_names)
+        for start in range(0, diaries.trip_count, chunk_size):
+            columns = {x: y[start : start + chunk_size] for x, y in diaries.columns.items()}
+            offsets = np.array([0, min(chunk_size, diaries.trip_count - start)])
+            chunk = Diaries(offsets, columns, diaries.labels)
+            result = predictor.predict_trips(chunk, parameters, draw_count, generator)
+            is_kept = np.abs(ColumnReader(chunk).evaluate_expression(model.filter or ONE)) > 0
+            is_defined = (result.is_defined & is_kept)[:, np.newaxis]
+            parts.append(np.where(is_defined, result.probabilities[:, :, 0], np.nan))
+        prefixes = "share", *(f"scenario_share{suffix}" for suffix in self._scenarios)
+        names = [f"{x}.{mode}" for x in prefixes for mode in self.alternative_names]
+        return dict(zip(names, np.concatenate(parts, axis=2).reshape(len(names), -1), strict=True))
+
+    def _create_summer(self, diaries: Diaries, generator: np.random.Generator) -> PredictionSummer:
+        return PredictionSummer(
+            self,
+            self._create_predictor([self._new_modes.recorded, *self._scenarios.values()]),
+            self._compute_values,
+            {output.name: output.category_count for output in self._outputs},
+            diaries,
+            generator,
+        )
+
+    def _create_tables(
+        self, estimates: Mapping[str, RatioEstimate], output_ratios: _OutputRatios
+    ) -> list[ResultTable]:
+        self._widen_surpluses(estimates, output_ratios)
+        return [
+            _create_table(
+                layout, segmentation, [estimates[ratios[name].name] for name in layout.output_names]
+            )
+            for segmentation, ratios in output_ratios.items()
+            for measure in self._measures
+            for layout in measure.tables
+        ]
+
     def _create_predictor(self, scenarios: Sequence[Scenario]) -> ChoicePredictor:
         if self._surplus and (cost := self._surplus.tilted_cost):
             return TiltedPredictor(self.model, scenarios, cost)
         return ChoicePredictor(self.model, scenarios)
 
-    def _widen_surpluses(self, estimates: Mapping[str, RatioEstimate]) -> None:
+    def _widen_surpluses(
+        self, estimates: Mapping[str, RatioEstimate], output_ratios: _OutputRatios
+    ) -> None:
         if not self._surplus:
             return
         for ratios, output, cost in itertools.product(
-            self._output_ratios.values(), self._surplus.outputs, self._surplus.lognormal_costs
+            output_ratios.values(), self._surplus.outputs, self._surplus.lognormal_costs
         ):
             estimate = estimates[ratios[output.name].name]
             estimate.margins += compute_skew_margins(self, cost, estimate.gradients)
@@ -186,9 +242,11 @@ class Prediction(ModelAnalysis):
                 texts = dict.fromkeys(self.alternative_names, texts)
             if texts:
                 is_money = name == "revenue"
+                amounts = parse_mode_expressions(self.model, name, texts)
+                amounts = {x: self._new_modes.rename_columns(x, y) for x, y in amounts.items()}
                 items.append(
                     measures.ModeQuantity(
-                        self, scenarios, name, texts, task.column_ranges, has_surcharges=is_money
+                        self, scenarios, name, amounts, task.column_ranges, has_surcharges=is_money
                     )
                 )
         return items
@@ -212,7 +270,8 @@ class Prediction(ModelAnalysis):
         return {name: values for group in groups for name, values in group.items()}
 
 
-def _parse_scenarios(task: PredictionTask, model: Model) -> measures.Scenarios:
+def _list_scenarios(task: PredictionTask) -> dict[str, dict[str, str]]:
+    """Return the changes by the suffix of their statistics."""
     if len(task.scenarios) > MAX_SCENARIO_COUNT:
         raise ModelError(
             f"{len(task.scenarios)} scenarios exceed the limit of {MAX_SCENARIO_COUNT}"
@@ -226,14 +285,7 @@ def _parse_scenarios(task: PredictionTask, model: Model) -> measures.Scenarios:
             raise ModelError(f"scenario {name!r} changes no column")
     if task.changes and task.scenarios:
         raise ModelError("give either unnamed changes or named scenarios, not both")
-    texts = {f".{name}": changes for name, changes in task.scenarios.items()}
-    return {
-        suffix: {
-            column: parse_expression(text, f"change of {column!r}", model)
-            for column, text in changes.items()
-        }
-        for suffix, changes in ({"": task.changes} if task.changes else texts).items()
-    }
+    return {"": task.changes} if task.changes else {f".{x}": y for x, y in task.scenarios.items()}
 
 
 def _create_table(

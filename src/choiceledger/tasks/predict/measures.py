@@ -24,7 +24,7 @@ from choiceledger.model.expressions import (
 from choiceledger.model.formulas import transform_normals
 from choiceledger.model.prediction import Scenario, TripPredictions
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.tasks.common.models import ModelAnalysis, parse_mode_expressions
+from choiceledger.tasks.common.models import ModelAnalysis
 from choiceledger.tasks.ratios.sums import (
     SHARE_DIFFERENCE_LIMITS,
     SHARE_LIMITS,
@@ -112,12 +112,11 @@ class ModeQuantity(Measure):
         analysis: ModelAnalysis,
         scenarios: Scenarios,
         name: str,
-        texts: Mapping[str, str],
+        amounts: Mapping[str, Expression],
         column_ranges: Mapping[str, Limits],
         *,
         has_surcharges: bool = False,
     ) -> None:
-        amounts = parse_mode_expressions(analysis.model, name, texts)
         super().__init__(scenarios, list(amounts.values()))
         modes = list(amounts)
         self._name, self._indexes = name, list(map(analysis.alternative_names.index, modes))

@@ -29,12 +29,14 @@ from choiceledger.queries.records import (
     FittedModel,
     Weight,
 )
+from choiceledger.tasks.predict.new_modes import remove_mode_settings
 
 
 class PredictionTask(FittedModelTask, frozen=True, tag="predict"):
     """Predict shares as recorded, under changes, and under each of the named scenarios.
 
-    changes and each scenario map a column to an expression for its new value.
+    changes and each scenario map a column to an expression for its new value. A key MODE.NAME
+    describes a new mode, as in `new_modes`.
 
     Attributes:
         surplus: the utility of paying one unit of money, if consumer surplus is to be reported.
@@ -73,7 +75,8 @@ class PredictionTask(FittedModelTask, frozen=True, tag="predict"):
         )
 
     def list_expressions(self) -> list[str]:
-        groups = self.changes, *self.scenarios.values(), self.revenue, self.distance
+        scenarios = map(remove_mode_settings, (self.changes, *self.scenarios.values()))
+        groups = *scenarios, self.revenue, self.distance
         return [
             text
             for group in groups

@@ -21,6 +21,7 @@ class RatioEstimate:
         margins: with a last axis of size 2: what the 95% interval gains below and above.
         absence_variances, absence_margins: what the interval for all residents adds to that for
             those whose nodes answered.
+        pair_covariances: of the sampling errors of a cell and its counterpart in a paired ratio.
         has_absence: whether any eligible resident was absent.
         caps: the cap of each of the measurements whose sum this is.
     """
@@ -34,6 +35,7 @@ class RatioEstimate:
     margins: FloatArray
     absence_variances: FloatArray
     absence_margins: FloatArray
+    pair_covariances: FloatArray
     has_absence: np.bool = np.False_
     caps: tuple[Cap, ...] = ()
 
@@ -51,6 +53,22 @@ class RatioEstimate:
         return RatioEstimate(
             *(getattr(self, x.name) + getattr(other, x.name) for x in fields(self))
         )
+
+    def split_pairs(self) -> "list[RatioEstimate]":
+        """Return the first half of a paired ratio's segments, the second, and their difference."""
+        arrays = [getattr(self, x.name) for x in fields(self)[:-2]]
+        first, second = (
+            RatioEstimate(*[*(np.split(x, 2)[index] for x in arrays), self.has_absence, self.caps])  # type: ignore[arg-type]
+            for index in range(2)
+        )
+        margins = first.margins[..., ::-1], first.absence_margins[..., ::-1]
+        negated = replace(
+            first, values=-first.values, margins=margins[0], absence_margins=margins[1]
+        )
+        total = second.add(negated)
+        # Each half has its own noised copy of the covariance.
+        variances = (total.sampling_variances - total.pair_covariances).clip(0)
+        return [first, second, replace(total, sampling_variances=variances, caps=self.caps)]
 
     def constrain_shares(self) -> "RatioEstimate":
         """Return the estimate with the nearest values that are shares of a segment's trips.
@@ -74,4 +92,5 @@ def create_empty_estimate(ratio: Ratio) -> RatioEstimate:
         margins=np.zeros((*ratio.shape, 2)),
         absence_variances=np.zeros(ratio.shape),
         absence_margins=np.zeros((*ratio.shape, 2)),
+        pair_covariances=np.zeros(ratio.shape),
     )

@@ -325,8 +325,9 @@ class RatioEstimator:
     def _record_errors(self, ratio: Ratio, answer: Answer, cells: Flags) -> None:
         estimate, denominators = self.estimates[ratio.name], self._denominators[ratio][cells]
         squares = self._read_mean(answer, Part.SQUARES, ratio)
+        own_squares, products = np.split(squares.values, [len(denominators)])
         # The variances of a mean of independent values, about those of larger populations.
-        variances = squares.values.clip(0) / denominators**2
+        variances = own_squares.clip(0) / denominators**2
         counts: tuple[float, ...] = (
             answer.cohort_size,
             answer.represented_count,
@@ -335,11 +336,15 @@ class RatioEstimator:
         if ratio.has_sampling_error:
             counts = answer.cohort_size, math.inf, math.inf
         estimate.sampling_variances[cells] = (1 / counts[0] - 1 / counts[1]) * variances
+        if ratio.is_paired:
+            others = np.roll(self._denominators[ratio], ratio.shape[0] // 2, axis=0)[cells]
+            covariances = products / (denominators * others)
+            estimate.pair_covariances[cells] = (1 / counts[0] - 1 / counts[1]) * covariances
         estimate.absence_variances[cells] = (1 / counts[1] - 1 / counts[2]) * variances
         estimate.has_absence = np.bool(answer.eligible_count > answer.cohort_size)
         absence = _get_release(answer, Part.RESIDUALS, ratio).absence
         fractions = self._estimate_active_fractions(ratio, cells)
-        variances = absence.compute_variances(squares.values.clip(squares.noise), fractions)
+        variances = absence.compute_variances(own_squares.clip(np.max(squares.noise)), fractions)
         estimate.absence_variances[cells] += variances / denominators**2
         if ratio.limits:
             size = self._region_size if ratio.grows_with_size else 1.0

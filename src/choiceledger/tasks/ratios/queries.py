@@ -41,7 +41,8 @@ def count_max_words(ratios: Sequence[Ratio]) -> int:
     """Return the number of words that a query about ratios can have."""
     # A small part has spare layers up to its target; a large one has one layer.
     word_count = len(SUM_COSTS) * _TARGET_WORD_COUNT + sum(
-        ratio.cell_count * (_MAX_CELL_WORD_COUNT + ratio.gradient_count) for ratio in ratios
+        ratio.cell_count * (_MAX_CELL_WORD_COUNT + ratio.is_paired + ratio.gradient_count)
+        for ratio in ratios
     )
     scale_blocks = create_scale_blocks({ratio: ratio.cell_count for ratio in ratios})
     segment_blocks = create_segment_blocks(count_segments(ratios))
@@ -127,6 +128,7 @@ def _count_values(part: Part, ratio: Ratio, cell_count: int) -> int:
     return {
         Part.PAIRS: cell_count + denominator_count,
         Part.DENOMINATORS: denominator_count * (not ratio.is_per_resident),
+        Part.SQUARES: cell_count * (1 + ratio.is_paired),
         Part.GRADIENTS: cell_count * ratio.gradient_count,
     }.get(part, cell_count)
 

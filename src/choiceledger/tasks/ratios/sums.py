@@ -48,6 +48,8 @@ class Ratio:
         is_reported: whether a result shows the ratios. If not, their cap is not searched.
         limits: the range of a trip's value, if it is known. Absent nodes, and a group that is
             detected beyond the cap, may have any values in it.
+        is_paired: whether each segment of the first half is compared with that of the second. The
+            squares are then followed by each residual's product with its counterpart.
     """
 
     name: str
@@ -65,6 +67,7 @@ class Ratio:
     cost: float = 1.0
     is_reported: bool = True
     limits: Limits | None = None
+    is_paired: bool = False
 
     @property
     def cell_count(self) -> int:
@@ -164,5 +167,11 @@ def _compute_part(
     values = (values - centres * denominators)[:, is_released]
     if part is Part.SQUARES:
         [cap] = query.arguments[part.format_name(ratio)]
-        values = np.square(values * (cap / np.maximum(compute_norms(values), cap))[:, np.newaxis])
+        values = values * (cap / np.maximum(compute_norms(values), cap))[:, np.newaxis]
+        if not ratio.is_paired:
+            return np.asarray(np.square(values))
+        cells = np.zeros((len(rows), *ratio.shape))
+        cells[:, is_released] = values
+        others = np.roll(cells, ratio.shape[0] // 2, axis=1)[:, is_released]
+        values = np.hstack([np.square(values), values * others])
     return np.asarray(values)

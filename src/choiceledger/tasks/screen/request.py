@@ -3,7 +3,9 @@
 from typing import TYPE_CHECKING, Any
 
 from choiceledger.tasks.requests import (
+    GIVEN_PREFIX,
     EarlierJobs,
+    RequestError,
     TaskRequest,
 )
 
@@ -16,6 +18,7 @@ class ScreeningRequest(TaskRequest, frozen=True, tag="screen"):
 
     fit: str
     terms: dict[str, dict[str, str]]
+    filter: str | None = None
 
     def create_task(self, jobs: EarlierJobs, parsed: Any) -> "Task":
         from choiceledger.tasks.calibrate.record import CalibrationTask
@@ -25,4 +28,6 @@ class ScreeningRequest(TaskRequest, frozen=True, tag="screen"):
         # A refit would replace calibrated constants, so terms are tested against their fit.
         while isinstance(task := jobs.get_task(fit.job_id), CalibrationTask):
             [fit] = task.fits
-        return ScreeningTask((fit,), self.terms)
+            if fit.job_id.startswith(GIVEN_PREFIX):
+                raise RequestError(f"job {self.fit!r} calibrated a model that no job has fitted")
+        return ScreeningTask((fit,), self.terms, filter=self.filter)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 
 from choiceledger.base.names import compute_name_key
@@ -12,7 +13,7 @@ from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.data.weights import compute_trip_weights
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import ONE, Column
+from choiceledger.model.expressions import ONE
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import (
     MAX_WORD_COUNT,
@@ -25,7 +26,13 @@ from choiceledger.queries.records import (
 from choiceledger.queries.results import NoiseForecast, ResultTable
 from choiceledger.tasks.common import rows
 from choiceledger.tasks.common.models import merge_column_names, parse_expression, select_columns
-from choiceledger.tasks.common.segments import Segmentation, SegmentSums, validate_titles
+from choiceledger.tasks.common.segments import (
+    Segmentation,
+    SegmentSums,
+    is_condition,
+    parse_variable,
+    validate_titles,
+)
 from choiceledger.tasks.handlers import (
     Analysis,
     BlockSource,
@@ -36,18 +43,23 @@ from choiceledger.tasks.handlers import (
     TaskKind,
     run_group,
 )
+from choiceledger.tasks.ratios.estimates import RatioEstimate
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import count_max_words, validate_size
 from choiceledger.tasks.ratios.sums import (
     COHORT_NAME,
     LENGTH_NAME,
+    SHARE_DIFFERENCE_LIMITS,
     SHARE_LIMITS,
     SIZE_NAME,
+    UNLIMITED,
+    Limits,
     Ratio,
     RatioSource,
     ResidentSums,
 )
 from choiceledger.tasks.tabulate.noise_forecast import forecast_noise
+from choiceledger.tasks.tabulate.quantiles import QuantileTable
 from choiceledger.tasks.tabulate.record import TabulationTask
 
 _MAX_EXPECTED_WEIGHT = 1024.0
@@ -57,6 +69,10 @@ _MIN_RANGE_MAGNITUDE = 1e-15
 _MAX_RESULT_BYTES, _ROW_BYTES = 14_000_000, 160
 # The argument with the index of the tables that a query measures.
 _GROUP_NAME = "group"
+_PART_NAMES = "first", "second", "second_minus_first"
+
+# The residents whose nodes answered, and all eligible ones.
+_Counts = tuple[float, float]
 
 
 class Tabulation(Analysis):
@@ -67,12 +83,14 @@ class Tabulation(Analysis):
         self._max_weight = task.weight.maximum if task.weight else 1.0
         self._weight = (task.weight.column, task.weight.maximum) if task.weight else (None, 1.0)
         self._filter = ONE if task.filter is None else parse_expression(task.filter, "filter")
-        self._tables = [_create_table(definition, task.weight) for definition in task.tables]
-        titles = [compute_name_key(table.title) for table in self._tables]
+        self._between = [parse_expression(text, "between") for text in task.between]
+        tables = [_create_table(definition, task.weight) for definition in task.tables]
+        titles = [compute_name_key(table.title) for table in tables]
         for index, definition in enumerate(task.tables):
             is_ambiguous = titles.count(titles[index]) > 1
             if is_ambiguous and definition.statistic == "mean" and definition.variable:
-                self._tables[index] = _MeanTable(definition, definition.variable, names_range=True)
+                tables[index] = _MeanTable(definition, definition.variable, names_range=True)
+        self._tables: Sequence[_Table] = [*map(_PairedTable, tables)] if self._between else tables
         validate_titles([table.title for table in self._tables])
         if (size := sum(table.result_bytes for table in self._tables)) > _MAX_RESULT_BYTES:
             raise ModelError(
@@ -80,13 +98,11 @@ class Tabulation(Analysis):
                 "for fewer cells in one job"
             )
         self._groups = _group_tables(self._tables)
-        names = [
-            item.column
-            for table in task.tables
-            for item in (table.variable, *table.segmentation, task.weight)
-            if item
-        ]
-        self.column_names = merge_column_names(names, [self._filter])
+        items = (x for table in task.tables for x in (table.variable, *table.segmentation) if x)
+        expressions = [*map(parse_variable, items), self._filter, *self._between]
+        self.column_names = merge_column_names(
+            [task.weight.column] if task.weight else [], expressions
+        )
         self.selects_residents = task.filter is not None or task.weight is not None
 
     @property
@@ -99,15 +115,29 @@ class Tabulation(Analysis):
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         estimators, remaining_count = [], len(self._tables)
+        results: dict[_Table, ResultTable] = {}
         for index, group in enumerate(self._groups):
-            estimators.append(RatioEstimator(_list_ratios(group), self._max_weight))
-            sequence, arguments = estimators[-1].run_queries(), {_GROUP_NAME: [float(index)]}
-            _, answer = yield from run_group(sequence, arguments, len(group) / remaining_count)
+            arguments, share = {_GROUP_NAME: [float(index)]}, len(group) / remaining_count
+            if isinstance(table := group[0], QuantileTable):
+                sequence = table.run_queries(self._max_weight)
+                (results[table], estimator), answer = yield from run_group(
+                    sequence, arguments, share
+                )
+            else:
+                estimator = RatioEstimator(_list_ratios(group), self._max_weight)
+                _, answer = yield from run_group(estimator.run_queries(), arguments, share)
+            estimators.append(estimator)
             remaining_count -= len(group)
-        tables = []
         for group, estimator in zip(self._groups, estimators, strict=True):
             estimator.allow_for_departures(answer)
-            tables += [table.create_result(estimator, answer.eligible_count) for table in group]
+            last = estimator.last_answer
+            fraction = last.represented_count / last.eligible_count if last else 1.0
+            counts = fraction * answer.eligible_count, answer.eligible_count
+            for table in group:
+                if not isinstance(table, QuantileTable):
+                    estimates = [estimator.estimates[ratio.name] for ratio in table.ratios]
+                    results[table] = table.create_result(estimates, counts, is_difference=False)
+        tables = [results[table] for table in self._tables]
         caps = [cap for estimator in estimators for cap in estimator.list_caps()]
         answers = [estimator.last_answer for estimator in estimators if estimator.last_answer]
         last_answer = answers[-1] if answers else None
@@ -125,25 +155,37 @@ class Tabulation(Analysis):
         return forecasts
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        if len(self._groups) == 1:
+        if len(self._groups) == 1 and not isinstance(self._tables[0], QuantileTable):
             return self._create_source(self._tables, diaries)
         diaries = select_columns(diaries, self.column_names)
 
         # The sums of all groups would take up to half a megabyte for each resident.
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
             [index] = query.arguments[_GROUP_NAME]
-            source = self._create_source(self._groups[int(index)], diaries.select_residents(rows))
+            selected = diaries.select_residents(rows)
+            source = self._create_source(self._groups[int(index)], selected, query)
             return source(query, np.arange(len(rows)))
 
         return compute_blocks
 
-    def _create_source(self, tables: Sequence["_Table"], diaries: Diaries) -> RatioSource:
-        trips = _WeightedTrips(diaries, self._compute_weights(diaries))
-        sizes = diaries.sum_by_resident(trips.weights).reshape(-1, 1, 1)
+    def _create_source(
+        self, tables: Sequence["_Table"], diaries: Diaries, query: Query | None = None
+    ) -> RatioSource:
+        weights, reader = self._compute_weights(diaries), ColumnReader(diaries)
+        parts = [weights * (np.abs(reader.evaluate_expression(x)) > 0) for x in self._between]
+        trips, ratios = _WeightedTrips(diaries, weights, parts), _list_ratios(tables)
+        sizes = diaries.sum_by_resident(np.sum(parts, axis=0) if parts else weights).reshape(
+            -1, 1, 1
+        )
         sums = {SIZE_NAME: sizes, LENGTH_NAME: 1.0 * np.diff(diaries.offsets)}
         for table in tables:
-            sums |= table.compute_sums(trips)
-        return RatioSource(_list_ratios(tables), ResidentSums(sums))
+            if isinstance(table, QuantileTable):
+                assert query, "the thresholds of a quantile are a query's arguments"
+                ratios[0], values = table.compute_sums(diaries, weights, query)
+                sums |= values
+            else:
+                sums |= table.compute_sums(trips)
+        return RatioSource(ratios, ResidentSums(sums))
 
     def _compute_weights(self, diaries: Diaries) -> FloatArray:
         """Return each trip's weight, which is 0 unless the trip passes the filter."""
@@ -154,8 +196,11 @@ class Tabulation(Analysis):
 
 @dataclass(frozen=True)
 class _WeightedTrips:
+    """parts are the weights within each of two sets of trips that the job compares."""
+
     diaries: Diaries
     weights: FloatArray
+    parts: Sequence[FloatArray] = ()
 
 
 class _CountTable:
@@ -191,11 +236,13 @@ class _CountTable:
         mean_weights = totals / np.maximum(counts, 1)
         return _name_sums(self.title, counts, residents=mean_weights, trips=totals)
 
-    def create_result(self, estimator: RatioEstimator, eligible_count: int) -> ResultTable:
-        answer, segmentation = estimator.last_answer, self._segmentation
-        answered_share = answer.represented_count / answer.eligible_count if answer else 1.0
-        residents, trips = (estimator.estimates[ratio.name] for ratio in self.ratios)
-        estimates, maxima = {"residents": residents, "trips": trips}, (self._max_weight, math.inf)
+    def create_result(
+        self, estimates: Sequence[RatioEstimate], counts: _Counts, is_difference: bool
+    ) -> ResultTable:
+        segmentation, named = self._segmentation, dict(zip(self.statistics, estimates, strict=True))
+        all_limits = [
+            UNLIMITED if is_difference else (0.0, x) for x in (self._max_weight, math.inf)
+        ]
         table_rows = tuple(
             rows.convert_to_total(
                 rows.create_cell_row(
@@ -203,15 +250,14 @@ class _CountTable:
                     (*keys, name),
                     estimate,
                     (segment, 0),
-                    (0.0, maximum),
+                    limits,
                 ),
-                answered_share * eligible_count,
-                eligible_count,
+                *counts,
             )
             for segment, keys in enumerate(segmentation.keys)
-            for (name, estimate), maximum in zip(estimates.items(), maxima, strict=True)
+            for (name, estimate), limits in zip(named.items(), all_limits, strict=True)
         )
-        estimands = rows.describe_estimands(estimates, "total")
+        estimands = rows.describe_estimands(named, "total")
         return ResultTable(self.title, (*segmentation.column_names, "count"), table_rows, estimands)
 
 
@@ -237,15 +283,17 @@ class _ShareTable:
         denominators = counts.sum(axis=2, keepdims=True)
         return _name_sums(self.title, denominators, denominators=denominators, trips=counts)
 
-    def create_result(self, estimator: RatioEstimator, eligible_count: int) -> ResultTable:
-        estimate = estimator.estimates[self.ratios[0].name].constrain_shares()
+    def create_result(
+        self, estimates: Sequence[RatioEstimate], counts: _Counts, is_difference: bool
+    ) -> ResultTable:
+        estimate = estimates[0] if is_difference else estimates[0].constrain_shares()
         table_rows = tuple(
             rows.create_cell_row(
                 self._segmentation.format_name(f"share.{self._column}.{keys[-1]}", segment),
                 keys,
                 estimate,
                 (segment, category),
-                SHARE_LIMITS,
+                SHARE_DIFFERENCE_LIMITS if is_difference else SHARE_LIMITS,
             )
             for (segment, category), keys in zip(
                 np.ndindex(self._shape), self._cells.keys, strict=True
@@ -268,17 +316,7 @@ class _MeanTable:
         """names_range puts the range into the title and the statistics' names."""
         segmentation = Segmentation(definition.segmentation)
         self._segmentation, self._column = segmentation, variable.column
-        if len(variable.edges) != 2 or not -1e15 < variable.edges[0] < variable.edges[1] < 1e15:
-            raise ModelError(
-                f"the mean of {variable.column!r} needs a range, a minimum below a maximum, "
-                f"as in 'mean {variable.column}(0, 100)'"
-            )
-        self._limits = variable.edges[0], variable.edges[1]
-        if max(map(abs, self._limits)) < _MIN_RANGE_MAGNITUDE:
-            raise ModelError(
-                f"the range of the mean of {variable.column!r} must reach a magnitude of "
-                f"{_MIN_RANGE_MAGNITUDE:g}"
-            )
+        self._variable, self._limits = parse_variable(variable), _get_range(variable, "mean")
         self._subject = variable.column + names_range * "({:.12g}, {:.12g})".format(*self._limits)
         self.title = segmentation.format_title(f"Mean of {self._subject}")
         row_bytes = segmentation.row_bytes + 2 * len(self._subject.encode()) + _ROW_BYTES
@@ -290,22 +328,24 @@ class _MeanTable:
         self.ratios = [replace(ratio, unit=unit, limits=self._limits, counts_classes=False)]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
-        values = ColumnReader(trips.diaries).evaluate_expression(Column(self._column))
+        values = ColumnReader(trips.diaries).evaluate_expression(self._variable)
         clipped = clip_values(values, *self._limits)
         weights = trips.weights * (clipped == values)
         segments = SegmentSums(self._segmentation, trips.diaries)
         counts, sums = segments.sum_trips(weights), segments.sum_trips(clipped * weights)
         return _name_sums(self.title, counts, denominators=counts, values=sums)
 
-    def create_result(self, estimator: RatioEstimator, eligible_count: int) -> ResultTable:
-        estimate = estimator.estimates[self.ratios[0].name]
+    def create_result(
+        self, estimates: Sequence[RatioEstimate], counts: _Counts, is_difference: bool
+    ) -> ResultTable:
+        [estimate] = estimates
         table_rows = tuple(
             rows.create_cell_row(
                 self._segmentation.format_name(f"mean.{self._subject}", segment),
                 (*keys, self._column),
                 estimate,
                 (segment, 0),
-                self._limits,
+                UNLIMITED if is_difference else self._limits,
             )
             for segment, keys in enumerate(self._segmentation.keys)
         )
@@ -314,7 +354,67 @@ class _MeanTable:
         return ResultTable(self.title + self._scope, key_names, table_rows, estimands)
 
 
-_Table = _CountTable | _ShareTable | _MeanTable
+class _PairedTable:
+    """A table for each of two sets of trips, and their difference."""
+
+    def __init__(self, table: "_Table") -> None:
+        if isinstance(table, QuantileTable | _PairedTable):
+            raise ModelError(f"{table.title} has no difference; compare shares or means instead")
+        self._table = table
+        self.title: str = table.title
+        self.statistics: tuple[str, ...] = table.statistics
+        self.result_bytes: int = 4 * table.result_bytes
+        self.ratios: list[Ratio] = [
+            replace(x, shape=(2 * x.shape[0], x.shape[1]), is_paired=True, has_sampling_error=True)
+            for x in table.ratios
+        ]
+
+    def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
+        first, second = (self._table.compute_sums(replace(trips, weights=x)) for x in trips.parts)
+        return {name: np.concatenate([first[name], second[name]], axis=1) for name in first}
+
+    def create_result(
+        self, estimates: Sequence[RatioEstimate], counts: _Counts, is_difference: bool
+    ) -> ResultTable:
+        parts = zip(_PART_NAMES, *(item.split_pairs() for item in estimates), strict=True)
+        tables = {
+            name: self._table.create_result(items, counts, name == _PART_NAMES[2])
+            for name, *items in parts
+        }
+        table_rows = []
+        for items in zip(*(table.rows for table in tables.values()), strict=True):
+            for name, row in zip(tables, items, strict=True):
+                row = msgspec.structs.replace(
+                    row, name=f"{name}.{row.name}", keys=(*row.keys, name)
+                )
+                if name == _PART_NAMES[2] and row.value is not None and row.standard_error:
+                    p_value = rows.compute_p_value(row.value / row.standard_error)
+                    row = msgspec.structs.replace(row, p_value=p_value)
+                table_rows.append(row)
+        table = tables[_PART_NAMES[0]]
+        # A count has two estimands, and the last has the larger cap.
+        estimands = (
+            dict.fromkeys(tables, [*table.estimands.values()][-1]) if table.estimands else {}
+        )
+        return ResultTable(table.title, (*table.key_names, "trips"), tuple(table_rows), estimands)
+
+
+_Table = _CountTable | _ShareTable | _MeanTable | _PairedTable | QuantileTable
+
+
+def _get_range(variable: Classification, statistic: str) -> Limits:
+    edges = variable.edges or ((0.0, 1.0) if is_condition(variable) else ())
+    if len(edges) != 2 or not -1e15 < edges[0] < edges[1] < 1e15:
+        raise ModelError(
+            f"the {statistic} of {variable.column!r} needs a range, a minimum below a maximum, "
+            f"as in '{statistic} {variable.column}(0, 100)'"
+        )
+    if max(map(abs, edges)) < _MIN_RANGE_MAGNITUDE:
+        raise ModelError(
+            f"the range of the {statistic} of {variable.column!r} must reach a magnitude of "
+            f"{_MIN_RANGE_MAGNITUDE:g}"
+        )
+    return edges[0], edges[1]
 
 
 def _list_ratios(tables: Sequence[_Table]) -> list[Ratio]:
@@ -325,7 +425,8 @@ def _group_tables(tables: Sequence[_Table]) -> list[list[_Table]]:
     """Divide tables, in order, into groups whose sums fit into one query."""
     groups = [[tables[0]]]
     for table in tables[1:]:
-        if count_max_words(_list_ratios([*groups[-1], table])) > MAX_WORD_COUNT:
+        has_stages = any(isinstance(item, QuantileTable) for item in (table, groups[-1][0]))
+        if has_stages or count_max_words(_list_ratios([*groups[-1], table])) > MAX_WORD_COUNT:
             groups.append([])
         groups[-1].append(table)
     for group in groups:
@@ -339,6 +440,10 @@ def _create_table(definition: TableDefinition, weight: Weight | None) -> _Table:
     assert definition.variable, f"{definition.statistic=} needs a variable"
     if definition.statistic == "share":
         return _ShareTable(definition, definition.variable)
+    if definition.statistic == "quantile":
+        return QuantileTable(
+            definition, definition.variable, _get_range(definition.variable, "median")
+        )
     return _MeanTable(definition, definition.variable)
 
 

@@ -14,7 +14,12 @@ _STATISTICS: dict[str, TableStatistic] = {
     "share": "share",
     "histogram": "share",
     "mean": "mean",
+    "median": "quantile",
+    "quantile": "quantile",
 }
+_LEVELS = re.compile(r"((?:[\d.]+ ?%?,? ?)+)(?:of )?(?=[^\d.% ,])")
+# Parentheses, and the quoted texts and names within which they do not count.
+_EXPRESSION_TOKEN = re.compile(r"""[()]|"[^"]*"|'[^']*'|`[^`]*`""")
 _TABLE = re.compile(rf"({'|'.join(_STATISTICS)})s?\b(?: of\b)? ?(.*)", re.IGNORECASE)
 _CLASSIFICATION = re.compile(r' ?(?:`([^`]+)`|(\w+)) ?(?:\(((?:"[^"]*"|[^()"])*)\))? ?')
 _BY_KEYWORD = re.compile(r"by(?: |$)", re.IGNORECASE)
@@ -25,10 +30,13 @@ def parse_table(text: str) -> TableDefinition:
     match = _TABLE.fullmatch(_normalize_spaces(text))
     if not match:
         raise ModelError(
-            f"table {text!r} does not start with count, share, histogram or mean, "
-            "as in 'share choice by purpose'"
+            f"table {text!r} does not start with count, share, histogram, mean, median or "
+            "quantile, as in 'share choice by purpose'"
         )
     statistic, rest, variable = _STATISTICS[compute_name_key(match[1])], match[2], None
+    levels: tuple[float, ...] = (0.5,) if statistic == "quantile" else ()
+    if compute_name_key(match[1]) == "quantile":
+        levels, rest = _parse_levels(rest)
     if statistic != "count":
         if not rest or _BY_KEYWORD.match(rest):
             raise ModelError(f"table {text!r} names no column after {match[1]!r}")
@@ -38,8 +46,8 @@ def parse_table(text: str) -> TableDefinition:
         segmentation = parse_segmentation(rest[keyword.end() :])
     elif rest:
         raise ModelError(f"table {text!r}: expected 'by' before {rest!r}")
-    has_range = statistic == "mean" and bool(variable and variable.edges)
-    return TableDefinition(statistic, variable, segmentation, is_partial=has_range)
+    has_range = statistic in ("mean", "quantile") and bool(variable and variable.edges)
+    return TableDefinition(statistic, variable, segmentation, has_range, levels)
 
 
 def parse_segmentation(text: str) -> tuple[Classification, ...]:
@@ -59,8 +67,36 @@ def _normalize_spaces(text: str) -> str:
     return " ".join(text.split())
 
 
+def _parse_levels(text: str) -> tuple[tuple[float, ...], str]:
+    match = _LEVELS.match(text)
+    try:
+        items = re.findall(r"([\d.]+) ?(%?)", match[1] if match else "")
+        levels = tuple(float(number) / (100 if sign else 1) for number, sign in items)
+    except ValueError:
+        levels = ()
+    if not (match and levels and all(0 < level < 1 for level in levels)):
+        raise ModelError(
+            "expected levels between 0 and 1, as in 'quantiles 0.1, 0.9 of distance_km', at "
+            f"{text!r}"
+        )
+    return levels, text[match.end() :]
+
+
+def _split_expression(text: str) -> tuple[str, str]:
+    """Return the parenthesized start of text, and the rest."""
+    depth = 0
+    for match in _EXPRESSION_TOKEN.finditer(text):
+        if not (depth := depth + {"(": 1, ")": -1}.get(match[0], 0)):
+            return text[: match.end()], text[match.end() :]
+    raise ModelError(f"a parenthesis is not closed in {text!r}")
+
+
 def _parse_classification(text: str) -> tuple[Classification, str]:
     """Return the classification at the start of text, and the rest."""
+    if text.lstrip().startswith("("):
+        expression, rest = _split_expression(text.lstrip())
+        item, rest = _parse_classification(f"`_`{rest}")
+        return Classification(expression, item.labels, item.edges, is_expression=True), rest
     match = _CLASSIFICATION.match(text)
     if not match:
         raise ModelError(f"expected a column, as in purpose or age(18, 65), at {text.strip()!r}")

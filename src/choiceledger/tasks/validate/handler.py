@@ -35,7 +35,7 @@ class Validation(ModelAnalysis):
         super().__init__(task.fits[0], task.weight)
         self._segmentations = [Segmentation(items) for items in ((), *task.segmentations)]
         validate_titles([item.format_title(_SUBJECT) for item in self._segmentations])
-        names = [name for item in self._segmentations for name in item.column_names]
+        names = [name for item in self._segmentations for name in item.read_names]
         self.column_names = merge_column_names([*self.column_names, *names])
         self._ratio_pairs = [self._create_ratios(item) for item in self._segmentations]
         self._ratios = [ratio for pair in self._ratio_pairs for ratio in pair]

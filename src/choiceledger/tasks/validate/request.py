@@ -4,9 +4,12 @@ from typing import TYPE_CHECKING, Any
 
 from choiceledger.tasks.requests import (
     EarlierJobs,
+    ModelReference,
     TableTexts,
     TaskRequest,
     create_weight,
+    find_fitted_model,
+    parse_reference,
 )
 
 if TYPE_CHECKING:
@@ -16,17 +19,18 @@ if TYPE_CHECKING:
 class ValidationRequest(TaskRequest, frozen=True, tag="validate"):
     """Each item of by gives the segments of one table, such as "purpose, age(18, 65)"."""
 
-    fit: str
+    fit: ModelReference
     by: TableTexts = ()
     weight: str | None = None
+    filter: str | None = None
 
     def parse_texts(self) -> Any:
         from choiceledger.tasks.tabulate.table_syntax import parse_segmentation
 
-        return tuple(map(parse_segmentation, self.by))
+        return parse_reference(self.fit), tuple(map(parse_segmentation, self.by))
 
     def create_task(self, jobs: EarlierJobs, parsed: Any) -> "Task":
         from choiceledger.tasks.validate.record import ValidationTask
 
-        fit, weight = jobs.get_fitted_model(self.fit), create_weight(self.weight)
-        return ValidationTask((fit,), parsed, weight)
+        fit, weight = find_fitted_model(jobs, self.fit, parsed[0]), create_weight(self.weight)
+        return ValidationTask((fit,), parsed[1], weight, filter=self.filter)

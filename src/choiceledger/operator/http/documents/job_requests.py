@@ -94,6 +94,9 @@ class _EarlierJobs:
     def get_fitted_model(self, job_id: str) -> records.FittedModel:
         return _get_fitted_model(self.call, job_id)
 
+    def count_residents(self) -> int:
+        return len(self.call.service.state.consent)
+
 
 def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
     job, model_text, estimate = _get_finished_fit(call, job_id)
