@@ -19,6 +19,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [pooled-estimator](pooled-estimator.md) | The non-private reference uses float64 and analytic derivatives, independently of the kernel |
 | [absence](absence.md) | Presence weights, calibrated to each query's absent nodes, cut the bias from selective absence from up to 15 standard errors to under 0.3. A prior for an outage's region cut the worst error among reliable nodes from 35 to 2.1 |
 | [accuracy-after-the-fixes](accuracy-after-the-fixes.md) | On new seeds every coefficient covers. The correctness fixes cost a fifth in width, and no convergence |
+| [specification-search](specification-search.md) | Variants are restrictions of one union model, and a batch releases only its differences from that fit's scores, mixed and without their null space: 99 variants of `metro` for a quarter of one score |
 | [restricted-models](restricted-models.md) | Smaller models are derived from one fit at no charge, and marked inaccurate if rejected at p below 0.001 |
 | [analysis-jobs](analysis-jobs.md) | One procedure for ratios of sums serves every table and forecast. Ranges from the dictionary took an extreme appraisal from no coverage to at least 90% |
 | [client-commands](client-commands.md) | One fit and BIC choose among eight specifications, so a study fits in rho 0.157 instead of 2.01 |

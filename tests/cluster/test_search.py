@@ -2,7 +2,7 @@
 
 import pytest
 
-from choiceledger.client.errors import ApiError
+from choiceledger.client.errors import ApiError, JobError
 from tests.cluster.harness import get_error_line
 from tests.cluster.population import MODEL_TEXT, PURPOSE, TRUE_VALUES
 
@@ -70,6 +70,8 @@ def test_search_itself_and_unknown_members_are_refused_as_fits(cluster, search):
         cluster.client.validate(search.job_id, **BUDGET)
     with pytest.raises(ApiError, match=r"unknown job 'study\.5'"):
         cluster.client.get_job("study.5")
+    with pytest.raises(JobError, match="name the whole job, study"):
+        cluster.client.cancel("study.1")
 
 
 def test_search_and_a_later_variant_spend_what_their_precision_needs(cluster):

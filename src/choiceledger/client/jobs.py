@@ -12,7 +12,7 @@ from choiceledger.api import tasks
 from choiceledger.api.governance import ShareRequest, ShareResult
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
-from choiceledger.client.errors import ApiError, JobEndedError, UnavailableError
+from choiceledger.client.errors import ApiError, JobEndedError, JobError, UnavailableError
 from choiceledger.client.progress import ProgressCallback, display_progress
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.transport.identity import Role
@@ -115,7 +115,7 @@ class JobClient:
 
     def cancel(self, job_id: str) -> api.JobStatus:
         """End the job, unless it has ended. What it has spent stays spent."""
-        path = f"{_get_job_path(job_id)}/cancel"
+        path = f"{_get_whole_job_path(job_id)}/cancel"
         return self._connection.request_document(
             "POST", path, api.JobStatus, retry_seconds=_RETRY_SECONDS
         )
@@ -124,7 +124,7 @@ class JobClient:
         """Let the institution's researchers read a finished job, and apply it in their own jobs."""
         return self._connection.request_document(
             "POST",
-            f"{_get_job_path(job_id)}/share",
+            f"{_get_whole_job_path(job_id)}/share",
             ShareResult,
             ShareRequest(institution),
             retry_seconds=_RETRY_SECONDS,
@@ -231,6 +231,13 @@ def read_model_source(model: ModelSource) -> str:
     if isinstance(model, str) and "\n" in model:
         return model
     return read_model_text(os.fspath(model))
+
+
+def _get_whole_job_path(job_id: str) -> str:
+    path, (search_id, separator, _) = _get_job_path(job_id), job_id.partition(".")
+    if separator:
+        raise JobError(f"{job_id} is one model of a search; name the whole job, {search_id}")
+    return path
 
 
 def _get_job_path(job_id: str) -> str:

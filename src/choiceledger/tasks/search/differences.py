@@ -19,14 +19,15 @@ from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import MAX_WORD_COUNT, StepResult
+from choiceledger.queries.records import StepResult
 from choiceledger.tasks.common.norms import estimate_mean_norm, get_share_noise
 from choiceledger.tasks.search.base_fits import BaseFit
 from choiceledger.tasks.search.members import MemberSearch, Tail
 from choiceledger.tasks.search.session import SearchSession
 from choiceledger.tasks.search.statistics import MoveQuery, ScoreDifferences
 
-_MAX_BATCH_SIZE = 100
+# A batch's cost grows far slower than its size, but its query must end within the job's timeout.
+_MAX_BATCH_SIZE, _MAX_BATCH_VALUE_COUNT = 100, 2800
 _MAX_ROUND_COUNT = 8
 # Noise alone rejects a short move 15% of the time, and this many times once in 10**10 members.
 _LAST_MOVE_ATTEMPT_COUNT = 12
@@ -35,7 +36,7 @@ _MAX_ADDED_VARIANCE, _MIN_ADDED_VARIANCE = 0.04, 4e-4
 # The part of a difference's squared norm that is not linear in the member's offset.
 _NONLINEAR_FRACTION = 0.003
 # Of the scores, the variances and the curvatures together.
-_MIN_LAYER_COUNT, _MAX_LAYER_COUNT = 9, 19
+_MAX_LAYER_COUNT, _MAX_LAYER_WORD_COUNT = 19, 2**15
 # Of the scores' cost.
 _NORM_COST, _VARIATION_COST, _GAIN_COST = 0.1, 0.1, 0.05
 # Of a batch's remaining budget, for a round that only steers, and for one that may be the last.
@@ -52,8 +53,7 @@ _MAX_VARIATION_DISTANCE = 0.09
 
 def count_batches(member_count: int, size: int) -> int:
     """size is the number of the base's parameters."""
-    batch_size = (MAX_WORD_COUNT - _MIN_LAYER_COUNT) // (size * _MIN_LAYER_COUNT + 1)
-    batch_size = min(batch_size, _MAX_BATCH_SIZE)
+    batch_size = min(_MAX_BATCH_VALUE_COUNT // size, _MAX_BATCH_SIZE)
     return math.ceil(member_count / batch_size)
 
 
@@ -268,7 +268,7 @@ class _Rounds:
         """A batch with fewer members has room for more layers."""
         size, norm = member_count * len(self.base.point), self.norm_factor * mixed_norm
         names = ("variances", "curvatures")[: 1 + has_curvature]
-        layer_count = min((MAX_WORD_COUNT - member_count) // (size + 1), _MAX_LAYER_COUNT)
+        layer_count = min(_MAX_LAYER_WORD_COUNT // size, _MAX_LAYER_COUNT)
         variation_count = max(layer_count // 4, 2)
         layer_count -= len(names) * variation_count
         knot = self.knot_factor * norm / 2 ** min(max(layer_count - 5, 0) // 2, 2)

@@ -13,7 +13,13 @@ from choiceledger.estimation.task import FitTask
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import JobContext, Move, QueryPlan, StepResult
+from choiceledger.queries.records import (
+    JobContext,
+    Move,
+    QueryPlan,
+    StepResult,
+    count_filled_iterations,
+)
 from choiceledger.queries.step_rule import decide_step
 from choiceledger.tasks.handlers import create_stationary_plan
 from choiceledger.tasks.search.base_fits import BaseFit, create_base_fit
@@ -107,6 +113,7 @@ class SearchSession:
         cost = math.ceil(sum(block.cost for block in query.blocks))
         statistic, word_count = encode_statistic(query), count_words(query.blocks)
         plan = create_stationary_plan(self.incumbent, statistic, word_count, cost)
+        fields["iteration_count"] = count_filled_iterations(query.count_candidates())
         result, recorded = yield from self._run_plan(msgspec.structs.replace(plan, **fields))
         assert not isinstance(recorded, FitQuery)
         return decode_blocks(recorded.blocks, result), result

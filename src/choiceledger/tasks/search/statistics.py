@@ -80,6 +80,13 @@ class MoveQuery(_Statistic, frozen=True, tag="search/moves/1"):
     is_near: tuple[bool, ...]
     differences: ScoreDifferences | None = None
 
+    def count_candidates(self) -> int:
+        """Return the parameter sets at which nodes evaluate each resident."""
+        if self.differences is None:
+            return 2 * len(self.moves)
+        flags = [*self.differences.has_curvature, *set(self.differences.has_curvature)]
+        return sum(2 + len(self.differences.point) * (1 + flag) for flag in flags)
+
 
 class RankingQuery(_Statistic, frozen=True, tag="search/ranking/1"):
     """The log-likelihoods of all members, on one cohort.
@@ -93,6 +100,9 @@ class RankingQuery(_Statistic, frozen=True, tag="search/ranking/1"):
     mean_weight: float
     points: dict[int, FloatArray]
     contrasts: dict[str, FloatArray]
+
+    def count_candidates(self) -> int:
+        return sum(map(len, self.points.values()))
 
 
 SearchStatistic = FitQuery | MoveQuery | RankingQuery
