@@ -9,7 +9,12 @@ import argparse
 
 import numpy as np
 
-from benchmarks.cases.simulation_error import CASES, measure_errors, measure_probe_errors
+from benchmarks.cases.simulation_error import (
+    CASES,
+    measure_errors,
+    measure_pair_errors,
+    measure_probe_errors,
+)
 
 
 def main() -> None:
@@ -20,7 +25,13 @@ def main() -> None:
     parser.add_argument("--differences", action="store_true", help="use function values only")
     parser.add_argument("--probe-length", type=float, help="print only the mean error of probes")
     parser.add_argument("--repeats", type=int, default=400)
+    parser.add_argument("--pairs", action="store_true", help="print only the errors of pairs")
     arguments = parser.parse_args()
+    if arguments.pairs:
+        for name in arguments.cases:
+            errors = measure_pair_errors(CASES[name]())
+            print(f"| `{name}` | {errors[0]:.1e} | {errors[1]:.1e} |", flush=True)
+        return
     if arguments.probe_length:
         for name in arguments.cases:
             if (case := CASES[name]()).point_counts is not None:

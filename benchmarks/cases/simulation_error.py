@@ -245,6 +245,30 @@ def measure_errors(
     )
 
 
+def measure_pair_errors(case: Case) -> tuple[float, float]:
+    """Compare a Hessian from pairs with that from single probes at the same draws, both whitened.
+
+    Return the error of its mean, and the root mean square of the residents' relative errors.
+    """
+    hessian = compute_reference(case).negative_hessians.mean(axis=0, dtype=float)
+    rotation = np.linalg.qr(np.random.default_rng(0).normal(size=hessian.shape))[0]
+    axes = np.tile(rotation, (2, 1))[: max(len(hessian), 6)] if len(hessian) > 2 else rotation
+    axes = HESSIAN_STEP * axes @ np.linalg.inv(np.linalg.cholesky(hessian))
+    axes *= np.linspace(1, 0.8, len(axes))[:, None]
+    left, right = np.tril_indices(len(axes))
+    candidates = case.centre + np.vstack([0 * case.centre, axes, axes[left] + axes[right]])
+    rows, results = np.arange(case.diaries.resident_count), []
+    # With its axes last, a stencil has no pairs.
+    for order in (np.arange(len(candidates)), -np.arange(len(candidates))):
+        evaluator = LikelihoodEvaluator(case.model, case.diaries, np.random.default_rng(0))
+        values = evaluator.score_candidates(candidates[order], rows, 16, [0] * len(order))
+        single, both = np.hsplit(values.differences[:, order][:, 1:], [len(axes)])
+        results.append((single[:, left] + single[:, right] - both) / HESSIAN_STEP**2)
+    errors, norms = results[0] - results[1], np.maximum(np.linalg.norm(results[1], axis=1), 1)
+    relative_errors = np.linalg.norm(errors, axis=1) / norms
+    return np.abs(errors.mean(axis=0)).max(), np.mean(relative_errors**2) ** 0.5
+
+
 def measure_probe_errors(case: Case, repeat_count: int, length: float) -> tuple[float, float]:
     """Return the mean error of a difference, and its standard error, both over length.
 

@@ -22,6 +22,9 @@ def evaluate_diaries(model, diaries):
     evaluator.score_candidates(CANDIDATES, np.arange(2))
     for candidates in (CANDIDATES, CANDIDATES * [1, 1, 0, 1, 0]):
         evaluator.score_candidates(candidates, np.arange(3), anchors=[0, 1, 1, 1, 1, 1])
+    steps = 1e-3 * np.sin(np.arange(35).reshape(7, 5) ** 2)
+    stencil = np.vstack([0 * steps[0], steps, *(steps + row for row in steps)])
+    evaluator.score_candidates(PROBLEM.truth + stencil, np.arange(3), anchors=[0] * len(stencil))
     evaluator.expand_log_likelihoods(CANDIDATES[::-1], np.arange(3), 16, 4)
 
 

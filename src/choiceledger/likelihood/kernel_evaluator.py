@@ -51,6 +51,8 @@ _WARM_UP_PASS_COUNT = 2
 # From a kept mode, Newton's method takes this fraction of its steps, rounded up.
 _KEPT_MODE_STEP_FRACTION = 1 / 5
 
+_Indexes = NDArray[np.int64]
+
 
 @dataclass(frozen=True)
 class Expansion:
@@ -130,14 +132,14 @@ class LikelihoodEvaluator:
         the other candidates share their anchors' draws. By default every candidate is an anchor.
         """
         self._validate_arguments(candidates, draw_count)
-        owners, groups = _group_candidates(len(candidates), tuple(anchors))
+        owners, columns, groups = _group_candidates(len(candidates), tuple(anchors))
         if not _has_deviations(self._terms, _encode_array(candidates)):
             draw_count = 0
         # The control variates cancel the whole first-order error of a subsample of any size.
         subsample_size = max(-(-draw_count // _SUBSAMPLE_DIVISOR), 2) if needs_second_order else 1
-        totals, differences = np.zeros((2, np.size(rows), len(candidates)))
+        totals, parts = np.empty((np.size(rows), len(candidates))), []
         for group, probes in groups:
-            totals[:, group], differences[:, probes] = self._evaluate_rows(
+            totals[:, group], values = self._evaluate_rows(
                 candidates[group],
                 candidates[probes],
                 rows,
@@ -145,10 +147,16 @@ class LikelihoodEvaluator:
                 subsample_size,
                 is_expansion=False,
             )
+            parts.append(values)
+        parts.append(np.zeros((len(totals), 1), np.float32))
+        differences = np.hstack(parts).take(columns, axis=1).astype(np.float64)
         # Subtracting the anchors' values first keeps a short probe's precision.
         log_likelihoods = totals[:, owners[0]] + differences[:, 0]
-        differences += totals[:, owners] - totals[:, owners[:1]]
-        return LogLikelihoods(differences - differences[:, :1], log_likelihoods)
+        anchor_indexes = groups[-1][0]
+        totals[:, anchor_indexes] -= totals[:, owners[:1]]
+        totals[:, anchor_indexes] -= differences[:, :1]
+        differences += totals.take(owners, axis=1)
+        return LogLikelihoods(differences, log_likelihoods)
 
     def expand_log_likelihoods(
         self,
@@ -204,7 +212,8 @@ class LikelihoodEvaluator:
         rows = np.arange(len(self.trip_counts))[np.asarray(rows, np.int64)]
         random_count = self._terms.random_count
         modes, is_kept = self._mode_cache.find_starts(candidates, rows)
-        query = _build_query(self._terms, _encode_array(candidates), _encode_array(probes))
+        arguments = _encode_array(candidates), _encode_array(probes), is_expansion
+        query, positions = _build_query(self._terms, *arguments)
         effort = self._choose_effort(
             query[0], rows, draw_count, hessian_draw_count, is_expansion, is_kept
         )
@@ -225,7 +234,7 @@ class LikelihoodEvaluator:
             retained := self._retained[rows],
             modes.reshape(len(rows), len(candidates) * random_count),
             np.empty((len(rows), len(candidates)), np.float32),
-            np.empty((len(rows), len(probes) + hessian_size), np.float32),
+            np.empty((len(rows), positions.max(initial=-1) + 1 + hessian_size), np.float32),
         )
         evaluate_batch(self._table, batch)
 
@@ -236,7 +245,8 @@ class LikelihoodEvaluator:
 
         if draw_count:
             defer_update(update_states)
-        return batch.log_likelihoods, batch.probe_results
+        results = batch.probe_results
+        return batch.log_likelihoods, results if is_expansion else results.take(positions, axis=1)
 
     def _choose_effort(
         self,
@@ -294,21 +304,23 @@ def _decode_array(terms: Terms, data: bytes) -> NDArray[np.float64]:
 @functools.lru_cache(maxsize=4)
 @count_as_fixed_cost()
 def _build_query(
-    terms: Terms, candidate_bytes: bytes, probe_bytes: bytes
-) -> tuple[Candidates, Probes]:
+    terms: Terms, candidate_bytes: bytes, probe_bytes: bytes, is_expansion: bool
+) -> tuple[tuple[Candidates, Probes], NDArray[np.int64]]:
     """The result is cached, because a query's rows arrive in several calls."""
     candidates, probes = (_decode_array(terms, item) for item in (candidate_bytes, probe_bytes))
-    differences = build_probes(terms, np.vstack([candidates[:1], probes]))
-    return build_candidates(terms, candidates), differences
+    points = np.vstack([candidates[:1], probes])
+    differences, positions = build_probes(terms, points, allows_pairs=not is_expansion)
+    return (build_candidates(terms, candidates), differences), positions
 
 
 @functools.lru_cache(maxsize=4)
 @count_as_fixed_cost()
 def _group_candidates(
     candidate_count: int, anchors: tuple[int, ...]
-) -> tuple[NDArray[np.int64], list[tuple[NDArray[np.int64], NDArray[np.int64]]]]:
-    """Return each candidate's anchor, and each kernel call's anchors and probes of the first.
+) -> tuple[_Indexes, _Indexes, list[tuple[_Indexes, _Indexes]]]:
+    """Return each candidate's anchor and column, and each call's anchors and probes of the first.
 
+    The columns are those of the calls' probes in order, and one more that all anchors share.
     The last call has every anchor. Its first has the most probes, and moves the retained points.
     """
     indexes = np.arange(candidate_count)
@@ -320,7 +332,10 @@ def _group_candidates(
     ordered = np.argsort(-sizes, kind="stable")[: np.count_nonzero(sizes)]
     groups = [*ordered[1 : np.count_nonzero(sizes > 1), np.newaxis], ordered]
     is_probe = owners != indexes
-    return owners, [(group, np.flatnonzero(is_probe & (owners == group[0]))) for group in groups]
+    calls = [(group, np.flatnonzero(is_probe & (owners == group[0]))) for group in groups]
+    columns = np.full(candidate_count, probe_count := np.count_nonzero(is_probe))
+    columns[np.concatenate([probes for _, probes in calls])] = np.arange(probe_count)
+    return owners, columns, calls
 
 
 @functools.lru_cache(maxsize=4)

@@ -8,8 +8,13 @@ all the draws, at the anchor only. The estimate therefore has no truncation erro
 
 import numpy as np
 
-from choiceledger.likelihood.kernel.arrays import Array, allocate_array, slice_columns
-from choiceledger.likelihood.kernel.differences import compute_differences
+from choiceledger.likelihood.kernel.arrays import (
+    Array,
+    allocate_array,
+    allocate_uninitialized,
+    slice_columns,
+)
+from choiceledger.likelihood.kernel.differences import combine_axes, compute_differences
 from choiceledger.likelihood.kernel.expansion import compute_mean_score, scale_control
 from choiceledger.likelihood.kernel.hessian import (
     compute_subsample_controls,
@@ -52,7 +57,7 @@ def evaluate_probes(
     subsample_size: int,
     uniform: Vector,
 ) -> Array:
-    """Return shape (M,): each probe's log-likelihood minus the anchor's."""
+    """Return each probe's log-likelihood minus the anchor's, and then each pair's."""
     arena, random_count = pack.arena, len(mode.gradient)
     probe_count, direction_count = len(probes.loadings) - 2 * random_count, probes.loadings.shape[1]
     motions = compute_motions(arena, posterior, mode)
@@ -98,11 +103,22 @@ def evaluate_probes(
         control = scale_control(motions, k, controls[0, k])
         errors[index] += control
         blocks[k, 0] += scale_control(motions, k, 2 * control * own_score - controls[1, k])
-    for probe in range(probe_count):
-        centre, control = fill_tile(0, 1), -0.5 * project_controls(blocks, probes, probe, probe)
+    linear = allocate_uninitialized(arena, (2, len(coordinates)), 1)
+    for probe in range(len(coordinates)):
+        centre = control = fill_tile(0, 1)
         for index in range(len(score)):
             centre += coordinates[probe, index] * score[index]
             control += coordinates[probe, index] * errors[index]
+        linear[0, probe], linear[1, probe] = centre, control
+    for probe in range(len(differences)):
+        row, pair = probe, probe - probe_count
+        if pair < 0:
+            centre, control = linear[0, probe], linear[1, probe]
+        else:
+            row = len(coordinates) + pair
+            centre = combine_axes(probes, pair, linear[0])
+            control = combine_axes(probes, pair, linear[1])
+        control -= 0.5 * project_controls(blocks, probes, row, row)
         # The controls are for the likelihood ratio divided by exp(centre), which is less noisy.
         control *= exp(clip(centre - differences[probe], -1.0, 1.0))
         # A control that has overflowed is left out.

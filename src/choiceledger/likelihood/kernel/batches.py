@@ -107,12 +107,16 @@ def _bound_vector_count(table: TripTable, batch: Batch) -> int:
     trip_count = (lengths // effort.group_sizes[batch.order]).max(initial=0) + 3 * TILE_SIZE
     per_probe = 4 * per_factor + 8 * size if batch.is_expansion else 2 * per_factor + size
     per_probe_draw = (random_count + 1) * size + alternative_count * TILE_SIZE * (TILE_SIZE + 5)
+    axis_count = batch.probes.axis_count + TILE_SIZE
+    per_probe_draw += axis_count * (axis_count + alternative_count * TILE_SIZE + random_count)
+    per_pair = 3 + effort.subsample_sizes.max(initial=1)
     probe_draw_count = min(effort.subsample_sizes.max(initial=1), DRAW_BATCH_SIZE)
     return int(
         trip_count * per_trip
         + counts.max(initial=0)
         + size * per_probe
         + probe_draw_count * per_probe_draw
+        + len(batch.probes.pairs) * per_pair
         + batch.modes.shape[1]
     )
 
@@ -184,7 +188,7 @@ def _evaluate_fixed_coefficients(
     arena, random_count = pack.arena, len(pack.table.exponential_signs)
     arrays, weights = allocate_array(arena, (3, 1, random_count), 1), allocate_array(arena, (1,), 1)
     point, weights[0] = Points(arrays[0], arrays[1], arrays[2]), 1
-    zeros = allocate_array(arena, (len(probe_results), random_count), 1)
+    zeros = allocate_array(arena, (len(batch.probes.loadings) + 1, random_count), 1)
     probabilities = allocate_array(arena, (1, len(attributes[0, 0]) + 1), TILE_SIZE)
     cursor = arena.cursor[0]
     for candidate in range(len(log_likelihoods)):

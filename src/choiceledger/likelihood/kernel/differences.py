@@ -11,6 +11,7 @@ from choiceledger.likelihood.kernel.arrays import (
     Array,
     allocate_array,
     allocate_uninitialized,
+    flatten_rows,
     load_tiles,
     slice_columns,
     store_tiles,
@@ -23,6 +24,14 @@ from choiceledger.likelihood.kernel.packs import (
     add_random_terms,
     get_choices,
     sum_tiled_terms,
+)
+from choiceledger.likelihood.kernel.pairs import (
+    allocate_excesses,
+    compute_interaction,
+    compute_roots,
+    get_excess,
+    multiply_excesses,
+    write_factors,
 )
 from choiceledger.likelihood.kernel.posterior import (
     MAX_EXPONENT,
@@ -66,6 +75,8 @@ _MAX_LOG_ODDS = 17.0
 _MAX_LOG_TERM = 3.0
 # Bounds the expansion of the draws when a probe takes a standard deviation to 0 or below.
 _MIN_CONTRACTION = -0.75
+# The step of a random coefficient's own probe, over the sum of its changes along the axes.
+_RELATIVE_STEP, _MIN_STEP = 1e-4, 1e-20
 
 
 @compile_function
@@ -79,9 +90,12 @@ def compute_differences(
     contractions: Array,
     shifts: Array,
 ) -> Array:
-    """Return shape (M,). weights sum to 1. The last arguments have shapes (K,), (K,) and (M, K)."""
+    """Return the M probes' differences, then the pairs'.
+
+    weights sum to 1. The last arguments have shapes (K,), (K,) and (M + 2K, K).
+    """
     arena, probe_count = pack.arena, len(probes.loadings) - 2 * len(mode)
-    log_ratios = allocate_array(arena, (probe_count, len(weights)), 1)
+    log_ratios = allocate_array(arena, (probe_count + len(probes.pairs), len(weights)), 1)
     cursor = arena.cursor[0]
     for start in range(0, len(weights), DRAW_BATCH_SIZE):
         count = min(DRAW_BATCH_SIZE, len(weights) - start)
@@ -90,13 +104,87 @@ def compute_differences(
         for probe in range(probe_count):
             motion, target = (mode, contractions, shifts[probe]), log_ratios[probe][start:]
             _move_draws(posterior, probes, probe, batch, motion, transpose(changes)[probe], target)
-        sums = _sum_trip_differences(pack, posterior, probes, batch.offsets[:count], changes)
+        if probes.axis_count:
+            _choose_coefficient_steps(changes, probes.axis_count)
+        excesses = allocate_excesses(arena, count, probes.axis_count)
+        offsets = batch.offsets[:count]
+        sums = _sum_trip_differences(pack, posterior, probes, offsets, changes, excesses)
         for probe in range(probe_count):
             target = log_ratios[probe][start:]
             for draw in range(count):
-                target[draw] += sum_lane_groups(sums[draw, probe], pack.group_size)
+                sums[draw, probe] = sum_lane_groups(sums[draw, probe], pack.group_size)
+                target[draw] += sums[draw, probe]
+        if probes.axis_count:
+            targets = slice_columns(log_ratios[probe_count:], start, start + count)
+            motion, axes = (mode, contractions, shifts), (changes, sums, excesses)
+            _add_pair_ratios(pack, posterior, probes, batch, motion, axes, targets)
         arena.cursor[0] = cursor
     return _average_ratios(pack, weights, log_ratios)
+
+
+@compile_function
+def _choose_coefficient_steps(changes: Array, axis_count: int) -> None:
+    """Make each of the first K probes a tiny change of one random coefficient alone."""
+    for draw in range(len(changes)):
+        for k in range(len(changes[draw])):
+            values, total = changes[draw, k], fill_tile(0, 1)
+            for axis in range(axis_count):
+                total += absolute(values[axis])
+            values[k] = _RELATIVE_STEP * total + _MIN_STEP
+
+
+@compile_function
+def _add_pair_ratios(
+    pack: Pack,
+    posterior: Posterior,
+    probes: Probes,
+    points: Points,
+    motion: tuple[Array, Array, Array],
+    axes: tuple[Array, Array, Array],
+    log_ratios: Array,
+) -> None:
+    """Add to (pair_count, n) the log-ratios of the integrands, as for any other probe.
+
+    A pair moves a draw's coefficients by the sum of its axes' changes, and by a remainder of the
+    second order. The effect of that remainder is extrapolated from the first K probes, beside each
+    of the two axes, which leaves an error of the fourth order in the step.
+    """
+    (mode, contractions, shifts), (changes, sums, excesses) = motion, axes
+    arena, random_count, draw_count = pack.arena, len(mode), len(changes)
+    slopes = allocate_uninitialized(arena, (draw_count, probes.axis_count, random_count), 1)
+    for draw in range(draw_count):
+        for k in range(random_count):
+            reciprocal = 1 / changes[draw, k, k]
+            for axis in range(random_count, probes.axis_count):
+                excess = get_excess(flatten_rows(excesses[draw]), axis, k)
+                total = 0.5 * sums[draw, k] - sum_lane_groups(excess, pack.group_size)
+                slopes[draw, axis, k] = total * reciprocal
+    shift = allocate_uninitialized(arena, (random_count,), 1)
+    moves = allocate_uninitialized(arena, (random_count, draw_count), 1)
+    for pair in range(len(probes.pairs)):
+        first, second, target = probes.pairs[pair, 0], probes.pairs[pair, 1], log_ratios[pair]
+        for k in range(random_count):
+            shift[k] = combine_axes(probes, pair, transpose(shifts)[k])
+        row = len(probes.loadings) + pair
+        _move_draws(posterior, probes, row, points, (mode, contractions, shift), moves, target)
+        for draw in range(draw_count):
+            interaction = compute_interaction(flatten_rows(excesses[draw]), first, second)
+            total = sum_lane_groups(interaction, pack.group_size)
+            for k in range(random_count):
+                remainder = moves[k, draw] - changes[draw, k, first] - changes[draw, k, second]
+                total += remainder * (slopes[draw, first, k] + slopes[draw, second, k])
+            target[draw] += total + sums[draw, first] + sums[draw, second]
+
+
+@inline_function
+def combine_axes(probes: Probes, pair: int, values: Array) -> Tile:
+    """Return a pair's value of what is linear in a probe, given values (M + 2K,)."""
+    random_count = probes.remainders.shape[1]
+    units = values[len(probes.loadings) - 2 * random_count :]
+    total = values[probes.pairs[pair, 0]] + values[probes.pairs[pair, 1]]
+    for k in range(random_count):
+        total += probes.remainders[pair, k] * units[k]
+    return total
 
 
 @compile_function
@@ -136,30 +224,47 @@ def _move_draws(
 
 @compile_function
 def _sum_trip_differences(
-    pack: Pack, posterior: Posterior, probes: Probes, offsets: Array, changes: Array
+    pack: Pack,
+    posterior: Posterior,
+    probes: Probes,
+    offsets: Array,
+    changes: Array,
+    excesses: Array,
 ) -> Array:
     """Return shape (n, M + TILE_SIZE): the change of each lane's log-likelihood, by draw and probe.
 
-    changes, those of the random coefficients, has shape (n, K, M + TILE_SIZE).
+    changes, those of the random coefficients, has shape (n, K, M + TILE_SIZE). excesses receives
+    the products of `pairs`.
     """
     arena, rival_count = pack.arena, probes.utilities.term_ranges.shape[1] - 1
     sums = allocate_array(arena, (len(offsets), len(changes[0, 0])), 1)
     products = allocate_uninitialized(arena, (3, TILE_SIZE), 1)
     anchors = allocate_uninitialized(arena, (len(offsets), 5, rival_count + 1), TILE_SIZE)
     steps = allocate_uninitialized(arena, (len(offsets), TILE_SIZE, rival_count + 1), TILE_SIZE)
+    roots = allocate_uninitialized(arena, (len(offsets), rival_count + 1), TILE_SIZE)
+    axis_row_count = len(excesses[0])
+    shape = (len(offsets), TILE_SIZE, rival_count, axis_row_count * TILE_SIZE)
+    factors = allocate_uninitialized(arena, shape, 1)
     for block in range(len(pack.columns)):
         attributes, log_odds = posterior.attributes[block], posterior.log_odds[block, 0]
         for draw in range(len(offsets)):
             _split_odds(pack.columns[block], attributes, log_odds, offsets[draw], anchors[draw])
+            if axis_row_count:
+                compute_roots(anchors[draw, 3], roots[draw])
         for row in range(len(probes.utilities.term_ranges)):
             _compute_steps(pack, block, probes.utilities, row, changes, steps)
             targets = slice_columns(sums, row * TILE_SIZE, (row + 1) * TILE_SIZE)
+            is_kept = row < axis_row_count
             if rival_count % 3 == 0:
-                _add_log_ratios(anchors, steps, products, targets, 3)
+                _add_log_ratios(anchors, steps, products, targets, is_kept, 3)
             elif rival_count % 2 == 0:
-                _add_log_ratios(anchors, steps, products, targets, 2)
+                _add_log_ratios(anchors, steps, products, targets, is_kept, 2)
             else:
-                _add_log_ratios(anchors, steps, products, targets, 1)
+                _add_log_ratios(anchors, steps, products, targets, is_kept, 1)
+            for draw in range(len(offsets) * is_kept):
+                write_factors(roots[draw], steps[draw], factors[draw], row * TILE_SIZE)
+        for draw in range(len(offsets)):
+            multiply_excesses(factors[draw], excesses[draw])
     return sums
 
 
@@ -226,12 +331,12 @@ def _subtract_reference(
 
 @inline_function
 def _add_log_ratios(
-    anchors: Array, all_steps: Array, products: Array, sums: Array, width: int
+    anchors: Array, all_steps: Array, products: Array, sums: Array, is_kept: bool, width: int
 ) -> None:
     """Add the chosen alternative's step minus log(sum of probability * exp(step)) to sums.
 
     Steps are taken against the reference, which therefore needs no exponential, and keeps the sum
-    above 1 / J. width is as in `logits`.
+    above 1 / J. width is as in `logits`. With is_kept, the steps become the growths of `pairs`.
     """
     last = len(all_steps[0, 0]) - 1
     for draw in range(len(anchors)):
@@ -257,6 +362,10 @@ def _add_log_ratios(
             for start in range(width, last, width):
                 values = expm1(load_tiles(steps, start, width) - log_scale)
                 excess += add_tiles(load_tiles(anchor[3], start, width) * values)
+                store_tiles(steps, start, values)
+            if is_kept:
+                store_tiles(steps, 0, first)
+                steps[last] = excess
             products[0, probe] = multiply_vectors(1 + excess)
             products[1, probe] = compound_vectors(excess)
             products[2, probe] = gain - add_vectors(log_scale)

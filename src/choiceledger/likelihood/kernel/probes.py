@@ -7,6 +7,7 @@ attributes give a probe then cancel within a trip, before float32 squares them.
 """
 
 import functools
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -17,12 +18,22 @@ from choiceledger.likelihood.kernel.simd import TILE_SIZE
 from choiceledger.model.data.design import Terms
 from choiceledger.model.expressions import Number
 
+_MIN_PAIRED_PROBE_COUNT = 20
+_FLOAT64_ROUNDING, _FLOAT32_ROUNDING = 2.0**-49, 2.0**-21
+# Over the two axes' changes of a standard deviation. Its square bounds a pair's relative error.
+_MAX_RELATIVE_REMAINDER = 0.1
+
 
 class Probes(NamedTuple):
-    """The M probes' differences, then a unit change of each standard deviation and location."""
+    """The M probes' differences, then a unit change of each standard deviation and location.
 
-    locations: NDArray[np.float32]  # (M + 2K, K); 0 for a coefficient that directions change.
-    standard_deviations: NDArray[np.float32]  # (M + 2K, K)
+    A *pair* is a further probe whose step is the sum of those of two axes: see `pairs`. With any,
+    the first K probes are reserved for the kernel, and the axes follow up to axis_count.
+    """
+
+    # Both have shape (M + 2K + pair_count, K). A coefficient that directions change has 0.
+    locations: NDArray[np.float32]
+    standard_deviations: NDArray[np.float32]
     # The other coefficients' differences are loadings @ directions.
     loadings: NDArray[np.float32]  # (M + 2K, N)
     directions: Utilities  # N rows.
@@ -30,6 +41,9 @@ class Probes(NamedTuple):
     # to group_starts[j + 1] only alternative j.
     group_starts: NDArray[np.int64]
     utilities: Utilities  # loadings @ directions, with TILE_SIZE probes in a row.
+    axis_count: int
+    pairs: NDArray[np.int64]  # (pair_count, 2): the later axis, and the earlier one.
+    remainders: NDArray[np.float32]  # (pair_count, K): standard_deviations minus the axes' sum.
 
 
 @functools.lru_cache(maxsize=4)
@@ -41,31 +55,81 @@ def find_normal_constants(terms: Terms) -> NDArray[np.bool]:
     return is_normal & ~np.isin(np.arange(terms.random_count), varying)
 
 
-def build_probes(terms: Terms, candidates: NDArray[np.floating]) -> Probes:
-    """Return the differences of candidates[1:] from candidates[0]."""
+def build_probes(
+    terms: Terms, candidates: NDArray[np.floating], allows_pairs: bool = False
+) -> tuple[Probes, NDArray[np.int64]]:
+    """Return the differences of candidates[1:] from candidates[0], and each one's result index."""
     locations, deviations = terms.expand_parameters(candidates)
-    differences = locations[1:] - locations[0]
+    differences, random_count = locations[1:] - locations[0], terms.random_count
+    # `Candidates` holds absolute standard deviations.
+    changes = (deviations[1:] - deviations[0]) * np.copysign(1, deviations[0])
+    indexes, pairs = np.empty(0, np.int64), np.empty((0, 2), np.int64)
+    if allows_pairs and len(differences) >= _MIN_PAIRED_PROBE_COUNT:
+        indexes, pairs = _find_pairs(differences, changes, locations[0], deviations[0])
+    remainders = changes[indexes] - changes[pairs[:, 0]] - changes[pairs[:, 1]]
+    reserved_count, is_pair = random_count * bool(len(pairs)), np.zeros(len(changes), np.bool)
+    is_pair[indexes] = True
+    positions = reserved_count + np.argsort(np.argsort(is_pair, kind="stable"))
+    pair_latents = differences[indexes, :random_count] * ~find_normal_constants(terms)
+    pair_changes = changes[indexes]
+    differences, changes = (
+        np.vstack([np.zeros((reserved_count, values.shape[1])), values[~is_pair]])
+        for values in (differences, changes)
+    )
     # A normal constant's change may cancel against an uncentred covariate, so it joins the
     # directions. Any other location's change cancels against the motion of the draws.
     latents = differences[:, : terms.random_count] * ~find_normal_constants(terms)
     differences[:, : terms.random_count] -= latents
     loadings, directions, group_starts = _factorize_differences(terms, differences)
-    # `Candidates` holds absolute standard deviations.
-    changes = (deviations[1:] - deviations[0]) * np.copysign(1, deviations[0])
     units = np.eye(2 * terms.random_count)
     fields = (
-        np.vstack([latents, units[:, terms.random_count :]]),
-        np.vstack([changes, units[:, : terms.random_count]]),
+        np.vstack([latents, units[:, random_count:], pair_latents]),
+        np.vstack([changes, units[:, :random_count], pair_changes]),
         np.vstack([loadings, np.zeros((len(units), len(directions)))]),
     )
-    return Probes._make(
+    probes = Probes._make(
         [
             *map(convert_to_float32, fields),
             build_utilities(terms, directions),
             group_starts,
             build_utilities(terms, differences, TILE_SIZE),
+            reserved_count + int(pairs.max(initial=-1)) + 1,
+            reserved_count + pairs,
+            convert_to_float32(remainders),
         ]
     )
+    return probes, positions
+
+
+def _find_pairs(
+    differences: NDArray[np.float64],
+    changes: NDArray[np.float64],
+    locations: NDArray[np.float64],
+    deviations: NDArray[np.float64],
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the probes whose steps are sums of two of the first, and those two for each.
+
+    A Hessian's axes are its first probes. The sum is exact in the locations, and near in the
+    standard deviations, along which a fit's steps are not straight.
+    """
+    count = math.isqrt(2 * len(differences)) + 1
+    magnitudes = np.abs(differences[:count]).max(axis=0)
+    # Incommensurable weights give different steps different keys.
+    weights = np.sin(1 + np.arange(len(magnitudes))) / np.where(magnitudes > 0, magnitudes, np.inf)
+    keys, axes = differences @ weights, np.transpose(np.tril_indices(count))
+    sums = keys[axes[:, 0]] + keys[axes[:, 1]]
+    order = np.argsort(sums)
+    borders = (sums[order[1:]] + sums[order[:-1]]) / 2
+    pairs = axes[order[np.searchsorted(borders, keys[count:])]]
+    first, second = pairs.T
+    errors = np.abs(differences[count:] - differences[first] - differences[second])
+    is_sum = (errors <= _FLOAT64_ROUNDING * (np.abs(locations) + magnitudes)).all(axis=1)
+    limits = _MAX_RELATIVE_REMAINDER * (np.abs(changes[first]) + np.abs(changes[second]))
+    limits += _FLOAT32_ROUNDING * np.abs(deviations)
+    is_sum &= (np.abs(changes[count:] - changes[first] - changes[second]) <= limits).all(axis=1)
+    # The products of all axes cost about as much as that many probes.
+    is_sum &= np.count_nonzero(is_sum) > count
+    return count + np.flatnonzero(is_sum), pairs[is_sum]
 
 
 def _factorize_differences(
