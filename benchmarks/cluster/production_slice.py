@@ -50,6 +50,8 @@ def start_production_nodes(stack, cluster, host_cores):
         time.sleep(0.1)
     started = []
     for index, node in enumerate(nodes):
+        # A node that has run without a recorded capacity would keep an earlier release's minimum.
+        Path(node["directory"], "checkpoint.json").unlink(missing_ok=True)
         link_class = sum(index * GOLDEN_RATIO % 1 >= x for x in LINK_BOUNDARIES)
         relay = relays[index % len(relays)][link_class]
         command = ["taskset", "--cpu-list", str(host_cores[index // NODES_PER_HOST])]

@@ -100,7 +100,7 @@ def plan_queries(job):
 
 
 def answer_queries(task, diaries, plans):
-    """Return the CPU seconds of all calibration, and those of each piece's work and budget."""
+    """Return the CPU seconds of all calibration, those of each piece's work and budget."""
     pieces = []
 
     def record_piece(budget_seconds, compute, *_):
@@ -117,8 +117,8 @@ def answer_queries(task, diaries, plans):
         )
         for plan in plans:
             list(source.sum_slices(plan, np.arange(diaries.resident_count)))
-    work_seconds, budget_seconds = np.transpose(pieces)
-    return time.thread_time() - start_seconds - work_seconds.sum(), work_seconds, budget_seconds
+    work, budgets = np.transpose(pieces)
+    return time.thread_time() - start_seconds - work.sum(), work, budgets
 
 
 @click.command(help=__doc__)

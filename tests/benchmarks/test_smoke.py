@@ -29,6 +29,7 @@ ARGUMENTS = {
     "compute.import_diaries": "--trips 3000 --presets town --phone-trips 3000 --repeats 1",
     "compute.kernel": "--repeats 1",
     "compute.node_fit": "--case small --residents 30 --runs 1",
+    "timing.constant_work": "--residents 30 --repeats 1",
     "timing.design": "",
     "timing.evaluator": "--repeats 1",
     "timing.headroom": "town --residents 30",

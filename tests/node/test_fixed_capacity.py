@@ -170,7 +170,17 @@ def test_node_reads_as_much_at_its_start_for_any_diaries(host, monkeypatch):
     assert byte_counts[0] == byte_counts[1]
 
 
-def test_diaries_above_the_default_capacity_need_the_hosts_declaration(host):
+def test_small_nodes_default_capacity_follows_its_residents(host):
+    start_node(host, None)
+    assert import_diaries(host, [2048] * 7 + [1600]) == 14_336 + 200 * 8
+    with pytest.raises(CapacityError, match=r"default of 15936.*--trip-capacity"):
+        import_diaries(host, [2048] * 7 + [1601])
+
+
+def test_upgraded_node_keeps_its_default_capacity_until_the_host_declares_one(host):
+    record = '{"trip_capacity":null,"shard_count":1,"is_inherited":false}'
+    (host.directory / "trip-capacity").write_text(record)
+    start_node(host, None)
     start_node(host, None)
     assert import_diaries(host, [2048] * 32) == 2**16
     message = r"capacity of 65537 trips, above this node's default of 65536.*--trip-capacity"
@@ -178,7 +188,7 @@ def test_diaries_above_the_default_capacity_need_the_hosts_declaration(host):
         import_diaries(host, [*[2048] * 32, 1])
     start_node(host, 10**5)
     assert import_diaries(host, [*[2048] * 32, 1]) == 2**16 + 1
-    with pytest.raises(CapacityError, match=message):
+    with pytest.raises(CapacityError, match=r"capacity of 65537 trips, above this node's default"):
         start_node(host, None)
     start_node(host, None, is_simulated=True)
     assert import_diaries(host, [2048] * 50) == 2048 * 50

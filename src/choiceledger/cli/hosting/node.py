@@ -28,7 +28,7 @@ def node_command() -> None:
     type=click.IntRange(1, 10**9),
     metavar="TRIPS",
     help="The most trips that the node may hold. Every answer takes as long as this many would.  "
-    "[default: 200 for each resident, and at least 65,536]",
+    "[default: 200 for each resident, plus 14,336]",
 )
 def run_node_command(
     directory: Path, relay_addresses: tuple[str, ...], trip_capacity: int | None

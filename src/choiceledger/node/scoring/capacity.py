@@ -23,6 +23,7 @@ MAX_DIARY_TRIP_COUNT = 2**13
 # A longer diary's arrays can exceed the CPU cache, so each further trip counts twice.
 _CACHED_TRIP_COUNT = 2**11
 RESERVED_TRIP_COUNT = 2 * MAX_DIARY_TRIP_COUNT - _CACHED_TRIP_COUNT
+# The least capacity of a simulated node, and the default's minimum until release 0.2.0.
 MINIMUM_TRIP_CAPACITY = 2**16
 DEFAULT_TRIPS_PER_RESIDENT = 200
 # Shards get equal numbers of residents, and so unequal numbers of trips.
@@ -64,15 +65,18 @@ class FixedCapacity(msgspec.Struct, frozen=True):
     """A capacity that no diary changes. trip_capacity is the host's, or None for the default.
 
     If is_inherited, `choose_fixed_capacity` has chosen trip_capacity in place of the host.
+    minimum applies to the default. A node keeps that of an earlier release, since lowering it only
+    where the diaries fit would show whether they do.
     """
 
     trip_capacity: int | None = None
     shard_count: int = 1
     is_inherited: bool = False
+    minimum: int = 0
 
     def compute_node_capacity(self, resident_count: int) -> int:
         default = RESERVED_TRIP_COUNT + DEFAULT_TRIPS_PER_RESIDENT * resident_count
-        return self.trip_capacity or max(default, MINIMUM_TRIP_CAPACITY)
+        return self.trip_capacity or max(default, self.minimum)
 
     def compute_shard_capacity(self, resident_count: int) -> int:
         """resident_count is the shard's. Each shard has its own reserve for one long diary."""
@@ -112,7 +116,7 @@ def choose_fixed_capacity(
             if recorded := load_fixed_capacity(directory):
                 if recorded.is_inherited:
                     return FixedCapacity(recorded.trip_capacity, is_inherited=True)
-                return FixedCapacity()
+                return FixedCapacity(minimum=recorded.minimum)
         weights = weigh_diaries(offsets)
         total = int(_INHERITED_CAPACITY_MARGIN * weights.sum())
         # A node just below the default could have a shard above it.
@@ -120,6 +124,7 @@ def choose_fixed_capacity(
         limit = max(MINIMUM_TRIP_CAPACITY, default - RESERVED_TRIP_COUNT)
         if has_run and weights.sum() > limit:
             return FixedCapacity(1 << total.bit_length(), is_inherited=True)
+        return FixedCapacity(minimum=MINIMUM_TRIP_CAPACITY * has_run)
     return FixedCapacity(trip_capacity)
 
 
@@ -147,7 +152,8 @@ def load_fixed_capacity(directory: Path) -> FixedCapacity | None:
     try:
         if (content := path.read_bytes()).strip().isdigit():  # As earlier releases wrote it.
             return FixedCapacity(int(content))
-        return msgspec.json.decode(content, type=FixedCapacity)
+        fields = msgspec.json.decode(content, type=dict)
+        return msgspec.convert({"minimum": MINIMUM_TRIP_CAPACITY} | fields, FixedCapacity)
     except FileNotFoundError:
         return None
     except msgspec.DecodeError:

@@ -46,6 +46,9 @@ if TYPE_CHECKING:
 
 # The capacity over the sample's size. The sample's residents must fill the kernels' vector lanes.
 _MAX_SAMPLE_DIVISOR = 16
+# A call's unmarked overhead, in trips. The divisor multiplies it, and divides the sample's work, so
+# the divisor with the least total is the square root of the capacity over this.
+_CALL_OVERHEAD_TRIP_COUNT = 2500
 _SAMPLE_RESIDENT_MULTIPLE = 32
 _LARGE_SAMPLE_FACTOR = 4
 # The kernels' cost per trip is highest up to this length, so half of the sample's diaries have it.
@@ -53,8 +56,9 @@ _SHORT_DIARY_TRIP_COUNT = 16
 _BUDGET_MARGIN = 1.5
 # A further margin for large design arrays, which exceed the CPU cache unlike the sample's.
 _MAX_DESIGN_MARGIN = 2
-# Elapsed time over CPU time. It hides waits that follow the diaries, such as reading the store.
-_ELAPSED_MARGIN = 1.25
+# Elapsed time over CPU time. It hides how far the last filler exceeds the budget and, while the
+# design is built, the waits for the store's disk.
+_QUERY_ELAPSED_MARGIN, _DESIGN_ELAPSED_MARGIN = 1.02, 1.25
 _CANCELLATION_POLL_SECONDS = 0.05
 # hashlib releases the interpreter lock for this much, as the real work mostly does.
 _FILLER_BYTES = bytes(2**15)
@@ -164,19 +168,19 @@ class PaddedSource:
     ) -> None:
         self._memory_key = work_id or object(), trip_capacity, diaries.resident_count
         self._context = context = context or PaddingContext()
-        multiple_count = diaries.resident_count / (_MAX_SAMPLE_DIVISOR * _SAMPLE_RESIDENT_MULTIPLE)
-        multiple_count = max(multiple_count, 1)
-        self._sample_divisor = _MAX_SAMPLE_DIVISOR * multiple_count / math.ceil(multiple_count)
+        max_divisor = math.sqrt(trip_capacity / _CALL_OVERHEAD_TRIP_COUNT)
+        # A node that sleeps spends CPU time only on its sample.
+        max_divisor = max(max_divisor, 1) if context.consumes_cpu else math.inf
+        max_divisor = min(max_divisor, _MAX_SAMPLE_DIVISOR)
 
-        def create_sample(factor: int) -> Diaries:
-            resident_count = math.ceil(multiple_count) * _SAMPLE_RESIDENT_MULTIPLE
-            scaled_count = factor * diaries.resident_count / self._sample_divisor
-            if factor > 1:
-                resident_count = max(resident_count, 2 * math.ceil(scaled_count / 2))
-            trip_count = math.ceil(factor * trip_capacity / self._sample_divisor)
+        def create_sample(resident_count: int, divisor: float) -> Diaries:
+            trip_count = math.ceil(trip_capacity / divisor)
             return _create_sample(diaries, resident_count, trip_count, shard_count)
 
-        sample = create_sample(1)
+        sample_size = _choose_sample_size(diaries.resident_count, max_divisor)
+        sample, self._sample_divisor = create_sample(*sample_size), sample_size[1]
+        # Tracing memory is slow, and its estimate need not be tight, so it uses fewer rows.
+        self._trace_stride = 2 ** int(math.log2(_MAX_SAMPLE_DIVISOR / max_divisor))
         self._sample_rows = np.arange(sample.resident_count)
         self._sample_trip_count = sample.trip_count
         self._trip_counts = np.diff(diaries.offsets)
@@ -190,11 +194,14 @@ class PaddedSource:
         self._slice_scale = max(self._sample_divisor * slice_fraction, 1)
 
         def reserve_memory(factor: int) -> None:
+            count, divisor = _choose_sample_size(diaries.resident_count, _MAX_SAMPLE_DIVISOR)
+            divisor /= factor
+            count = max(count, 2 * math.ceil(diaries.resident_count / divisor / 2) * (factor > 1))
             with check_interruptions(_IntervalTimer(context.cancellation).record_interval):
                 need = context.memory.measure_need(
                     (self._memory_key, factor),
-                    lambda: create_source(create_sample(factor)),
-                    self._sample_divisor / factor,
+                    lambda: create_source(create_sample(count, divisor)),
+                    divisor,
                 )
             context.memory.reserve_memory(self, self._memory_key, need)
 
@@ -210,8 +217,9 @@ class PaddedSource:
                 lambda: create_source(sample)
             )
         timer.record_interval()
-        margin = np.clip(math.sqrt(trip_capacity / MINIMUM_TRIP_CAPACITY), 1, _MAX_DESIGN_MARGIN)
-        stop_seconds = timer.max_seconds * self._sample_divisor * _BUDGET_MARGIN
+        cache_margin = math.sqrt(trip_capacity / MINIMUM_TRIP_CAPACITY)
+        margin = min(max(cache_margin, 1), _MAX_DESIGN_MARGIN)
+        stop_seconds = timer.max_seconds * self._sample_divisor * _BUDGET_MARGIN * margin
 
         def create_real_source() -> "VectorSource":
             source = create_source(diaries)
@@ -219,7 +227,11 @@ class PaddedSource:
             return source
 
         self._source = run_padded(
-            budget_seconds * margin, create_real_source, context, stop_seconds * margin
+            budget_seconds * margin,
+            create_real_source,
+            context,
+            stop_seconds,
+            _DESIGN_ELAPSED_MARGIN,
         )
 
     def sum_slices(
@@ -275,11 +287,12 @@ class PaddedSource:
         size_class: object = plan.word_count.bit_length(), len(plan.candidates).bit_length()
         if len(plan.candidates) <= 4 * plan.parameter_count:  # An analysis's stages all differ.
             size_class = plan.word_count, hash(plan.statistic)
+        rows = self._sample_rows[:: self._trace_stride]
         with Transaction().collect_updates():
             need = self._context.memory.measure_need(
                 (self._memory_key, size_class),
-                lambda: sum_vectors(self._sample_source, plan, self._sample_rows, weighting),
-                1,
+                lambda: sum_vectors(self._sample_source, plan, rows, weighting),
+                self._trace_stride,
             )
         retained_bytes = self._sample_divisor * need.retained_bytes
         min_scale = max(MAX_DIARY_TRIP_COUNT / self._sample_trip_count, 1)
@@ -316,6 +329,13 @@ class _IntervalTimer:
         self._previous_seconds = seconds
 
 
+def _choose_sample_size(resident_count: int, max_divisor: float) -> tuple[int, float]:
+    """Return a number of residents that fills the kernels' lanes, and the divisor that it gives."""
+    multiple_count = max(resident_count / (max_divisor * _SAMPLE_RESIDENT_MULTIPLE), 1)
+    whole_count = math.ceil(multiple_count)
+    return whole_count * _SAMPLE_RESIDENT_MULTIPLE, max_divisor * multiple_count / whole_count
+
+
 def _create_sample(
     diaries: Diaries, resident_count: int, trip_count: int, shard_count: int
 ) -> Diaries:
@@ -340,6 +360,7 @@ def run_padded(
     compute: Callable[[], _Result],
     context: PaddingContext,
     stop_seconds: float = math.inf,
+    elapsed_margin: float = _QUERY_ELAPSED_MARGIN,
 ) -> _Result:
     """Call compute, and return or raise only once budget_seconds are used up.
 
@@ -347,7 +368,7 @@ def run_padded(
     interruption point. Stopping any sooner would show whether the real work had ended.
     """
     start_seconds, start_cpu_seconds = time.monotonic(), time.thread_time()
-    elapsed_margin = _ELAPSED_MARGIN if context.consumes_cpu else 1
+    elapsed_margin = elapsed_margin if context.consumes_cpu else 1
     deadline_seconds = start_seconds + budget_seconds * elapsed_margin
     is_cancelled = False
 
