@@ -23,8 +23,8 @@ The first three were rejected on paper. [Cutting off slow nodes](slow-nodes.md) 
 - The relay only reports a node. The leader omits it from a job if the job could spare it as absent, by the same function that decides an outage.
   Otherwise the query keeps waiting. Abandoning it, as for a silent node, would turn a slow fit into one that never ends.
 
-An omitted node still gets every query, and half of the peers' time again to answer it. Probes, as for stragglers, do not work across jobs: a short job ends
-before its probe does. A sound node that is always over 1.5 times slower than the rest gets a whole deadline every 10 minutes.
+An omitted node still gets every query. The stragglers' probes do not work across jobs, since a short job ends before its probe does. So at first every query gave the node half of the peers'
+time again, and fits of 7.7 s took 9.8 and 10.4 beside a hung node. Now only one query every 10 s does. A sound node that is always over 1.5 times slower than the rest gets a whole deadline every 10 minutes.
 
 **A wrong guess.** The first version predicted from the peers' latency. The simulation passed, and the history checker's run found a hung node after 25.8 s
 instead of 9: with 12 queries in flight, latency is mostly queueing. A query's time now starts when the peers finished its predecessor.

@@ -47,8 +47,8 @@ class LoadedSystem:
         self.system.commit_command(submission)
         return self.system.get_job(submission.job_id)
 
-    def time_job(self, limits=TOLERANT_LIMITS):
-        start_ms, job = self.now_ms, self.submit_job(5, limits)
+    def time_job(self, limits=TOLERANT_LIMITS, step_count=5):
+        start_ms, job = self.now_ms, self.submit_job(step_count, limits)
         self.system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 400_000, 20)
         return self.now_ms - start_ms, job
 
@@ -149,7 +149,8 @@ def test_recovered_node_returns_to_the_cohort(scoring_ms):
     if scoring_ms > SCORING_MS:
         for relay in loaded.system.relays.values():
             relay.core._clock.elapsed_ms += 600_000
-        loaded.system.run_for(5000)
+    loaded.system.run_for(10_000)
+    assert loaded.time_job(step_count=1)[1].steps[-1].node_count == 6
     assert loaded.time_job()[1].steps[-1].node_count == 6
     assert not list_overdue_names(loaded.system)
 

@@ -142,6 +142,32 @@ def test_job_keeps_its_turn_between_its_queries(monkeypatch):
     assert len(asyncio.run(count_large_steps())) == 1
 
 
+def test_similar_jobs_of_one_institution_leave_the_node_no_idle_time(monkeypatch):
+    clock = SimpleNamespace(time_ms=0)
+    monkeypatch.setattr("choiceledger.node.worker.read_monotonic_ms", lambda: clock.time_ms)
+
+    def iterate_steps(step_count):
+        for index in range(step_count):
+            clock.time_ms += 100
+            yield 1 if index == step_count - 1 else None
+
+    async def wait_for_change(timeout_seconds):
+        clock.time_ms += 1000 * timeout_seconds
+
+    async def run_queries():
+        node = Node()
+        monkeypatch.setattr(node.worker, "_wait_for_change", wait_for_change)
+        node.add_query("large", iterate_steps(10))
+        node.add_query("small", iterate_steps(2))
+        running = asyncio.create_task(node.worker.run())
+        await node.results.get()
+        await node.results.get()
+        running.cancel()
+
+    asyncio.run(run_queries())
+    assert clock.time_ms == 1200
+
+
 def test_job_with_slow_round_trips_does_not_wait_for_a_long_step_after_each_query(monkeypatch):
     clock = SimpleNamespace(time_ms=0, large_step_count=0)
     monkeypatch.setattr("choiceledger.node.worker.read_monotonic_ms", lambda: clock.time_ms)

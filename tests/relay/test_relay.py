@@ -284,6 +284,7 @@ def test_short_link_is_silent_sooner_than_a_long_one(relay, round_trip_ms, expec
 def test_query_without_late_nodes_reports_progress_only_once_the_rest_are_silent(relay):
     query = msgspec.structs.replace(BATCH.query, index=11, hash=b"\x0b")
     batch = msgspec.structs.replace(BATCH, query=query, allows_late_nodes=False)
+    relay.to_leader.clear()
     relay.core.receive_from_operator("leader", batch)
     relay.answer_query(11, "a")
     for live_nodes in (SESSIONS, ["a"], SESSIONS):

@@ -1,10 +1,13 @@
 """Shares time between institutions and jobs, by fair queueing (Demers, Keshav and Shenker 1989)."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 # About the time that one fit takes.
 MAX_CREDIT_MS = 10_000
+# Busy institutions differ by about one step.
+_MIN_CREDIT_MS = 1000
 
 
 class FairQueue:
@@ -63,6 +66,14 @@ class InstitutionQueue:
         name = self._selected_name = min(groups, key=self._used_ms.__getitem__)
         self._virtual_time_ms = max(self._virtual_time_ms, self._used_ms[name])
         return self._job_queues[name].select_job(groups[name])
+
+    def has_credit(self, job_id: str, other_job_ids: Iterable[str]) -> bool:
+        """Return whether the job's institution has used clearly less than every other job's."""
+        used_ms, *others = (
+            self._used_ms.get(self._get_institution(each), -math.inf)
+            for each in (job_id, *other_job_ids)
+        )
+        return all(used_ms + _MIN_CREDIT_MS < each for each in others)
 
     def record_duration(self, job_id: str, duration_ms: float) -> None:
         """Charge the selected job for the time that it ran."""

@@ -25,8 +25,10 @@ logger = logging.getLogger(__name__)
 
 # Between two dependent queries, a job would lose the node for another job's whole step.
 # After an answer, it therefore keeps its turn for as long as the latest such step took, within
-# these limits, and pays for the idle time.
+# these limits, and pays for the idle time. That lowers the node's throughput, so only a job whose
+# institution has credit does it, or one whose queries are far shorter than that step.
 _MIN_ANTICIPATION_MS, _MAX_ANTICIPATION_MS = 500, 10_000
+_MIN_STEP_RATIO = 4
 _IDLE_STEP_SECONDS = 0.005
 
 _Result = TypeVar("_Result")
@@ -59,6 +61,8 @@ class ScoringWorker:
         self._anticipation_ends_ms: dict[str, float] = {}
         # The job and duration of the latest step, and the duration of the latest of another job.
         self._step_job_id, self._step_ms, self._other_step_ms = "", 0.0, 0.0
+        # By job, the time that its latest query has had so far.
+        self._query_ms: dict[str, float] = {}
         self._core_changed = asyncio.Event()
 
     def notify_change(self) -> None:
@@ -94,7 +98,9 @@ class ScoringWorker:
             for job_id, computation in self._computations.items()
             if core.needs_result(computation.task)
         }
+        self._query_ms = {k: v for k, v in self._query_ms.items() if k in core.active_job_ids}
         while task := core.start_task():
+            self._query_ms[task.entry.job_id] = 0
             steps = self._scorer.compute_noised_sum(task)
             self._computations[task.entry.job_id] = _Computation(task, steps)
 
@@ -105,15 +111,22 @@ class ScoringWorker:
             for job_id, end_ms in self._anticipation_ends_ms.items()
             if start_ms < end_ms and job_id in self._core.active_job_ids
         }
-        job_id = self._queue.select_job([*self._computations, *self._anticipation_ends_ms])
+        waiting_ids = filter(self._may_keep_turn, self._anticipation_ends_ms)
+        job_id = self._queue.select_job([*self._computations, *waiting_ids])
         if job_id in self._computations:
             if job_id != self._step_job_id:
                 self._step_job_id, self._other_step_ms = job_id, self._step_ms
             await self._run_step(self._computations[job_id])
             self._step_ms = read_monotonic_ms() - start_ms
+            self._query_ms[job_id] = self._query_ms.get(job_id, 0) + self._step_ms
         else:
             await self._wait_for_change(_IDLE_STEP_SECONDS)
         self._queue.record_duration(job_id, read_monotonic_ms() - start_ms)
+
+    def _may_keep_turn(self, job_id: str) -> bool:
+        step_ms = self._other_step_ms if job_id == self._step_job_id else self._step_ms
+        is_short = _MIN_STEP_RATIO * self._query_ms.get(job_id, 0) < step_ms
+        return is_short or self._queue.has_credit(job_id, self._computations)
 
     async def _run_step(self, computation: _Computation) -> None:
         task, steps = computation

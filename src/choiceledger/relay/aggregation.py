@@ -20,6 +20,7 @@ from choiceledger.queries.node_weights import MAX_WEIGHT
 from choiceledger.relay.deadlines import PeerTimes
 
 _LAG_THRESHOLD_MS = 10_000
+_LAST_NODES_FRACTION = 0.25
 
 
 class _Part(NamedTuple):
@@ -71,6 +72,11 @@ class Aggregation:
         self.awaited = dict.fromkeys(name for name in self.pending if name not in stragglers)
         node_count = sum(self.pending[name].eligible_count > 0 for name in self.awaited)
         self.peer_times = PeerTimes(batch.job_id, now_ms, node_count)
+
+    @property
+    def is_nearly_complete(self) -> bool:
+        """Whether any answer may complete the quorum, so that the leader needs each at once."""
+        return 0 < len(self.awaited) <= math.ceil(_LAST_NODES_FRACTION * len(self.batch.nodes))
 
     def is_corrupt(self, name: str, answer: NodeAnswer) -> bool:
         """Return whether answer is one that could be added, but for its check words."""

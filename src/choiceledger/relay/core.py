@@ -226,17 +226,24 @@ class RelayCore:
         now_ms, peers = self._clock.elapsed_ms, aggregation.peer_times
         if not peers.is_known:
             peers.elapsed_ms = now_ms - peers.sent_ms
-            return
-        ended_names = []
-        for name in aggregation.awaited:
-            node = self._nodes[name].answers
-            if name in aggregation.batch.omitted_nodes and node.is_overdue:
-                if self._deadlines.end_wait(node, peers, now_ms):
-                    ended_names.append(name)
-            elif self._deadlines.check_node(node, peers, now_ms):
+        for name in aggregation.awaited if peers.is_known else ():
+            if self._deadlines.check_node(self._nodes[name].answers, peers, now_ms):
                 logger.warning("Node %s sends heartbeats, but has missed its deadlines", name)
                 self._status_due_ms = 0
-        self._report_if(aggregation.release_nodes(ended_names), aggregation)
+        self._report_if(self._release_omitted_nodes(aggregation), aggregation)
+
+    def _release_omitted_nodes(self, aggregation: Aggregation) -> bool:
+        """Return whether they were the last awaited ones."""
+        peers, now_ms = aggregation.peer_times, self._clock.elapsed_ms
+        return aggregation.release_nodes(
+            [
+                name
+                for name in aggregation.batch.omitted_nodes
+                if name in aggregation.awaited
+                and (node := self._nodes[name].answers).is_overdue
+                and self._deadlines.end_wait(node, peers, now_ms)
+            ]
+        )
 
     def _update_returning_nodes(self) -> None:
         self._returning_names = {
@@ -300,6 +307,7 @@ class RelayCore:
             if stragglers.admit_query(name, batch.query.hash, aggregation.deadline_ms, now_ms):
                 self._send_query(name, part.query)
         aggregation.reported_progress = None
+        self._release_omitted_nodes(aggregation)
         self._report_if(not aggregation.awaited, aggregation)
 
     def _find_busy_nodes(self, batch: QueryBatch) -> set[str]:
@@ -367,6 +375,8 @@ class RelayCore:
                 self._status_due_ms = 0
         if aggregation:
             self._report_if(aggregation.add_answer(name, answer), aggregation)
+            if aggregation.is_nearly_complete:
+                self._report_progress(aggregation)
 
     def _record_answer_time(self, name: str, aggregation: Aggregation | None) -> None:
         node, now_ms = self._nodes[name].answers, self._clock.elapsed_ms

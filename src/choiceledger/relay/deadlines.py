@@ -17,8 +17,9 @@ _BASE_MS = 2000
 _DEADLINE_FACTOR = 4
 _MAX_CREDIT_MS = 6000
 _CREDIT_PER_MS = 0.02
-# A query that omits a node still waits for this multiple, so that the node can show its recovery.
-_OMITTED_FACTOR = 1.5
+# At this interval, a query that omits a node waits for this multiple, so that it can recover.
+_PROBE_INTERVAL_MS = 10_000
+_PROBE_FACTOR = 1.5
 # A node that is sound but slower than that gets a whole deadline at this interval.
 _RETRY_INTERVAL_MS = 600_000
 _RECENT_QUERY_COUNT = 64
@@ -62,6 +63,8 @@ class NodeTimes:
     is_overdue: bool = False
     retry_ms: float = 0.0
     check_ms: float = 0.0
+    probe_ms: float = 0.0
+    probe: PeerTimes | None = None
 
     def compute_credit_ms(self, now_ms: float) -> float:
         regained_ms = _CREDIT_PER_MS * (now_ms - self.charged_ms)
@@ -72,6 +75,7 @@ class NodeTimes:
         self.lateness_ms, self.charged_ms = _MAX_CREDIT_MS - max(credit_ms, 0), now_ms
         if credit_ms <= 0 and not self.is_overdue:
             self.is_overdue, self.retry_ms = True, now_ms + _RETRY_INTERVAL_MS
+            self.probe_ms = now_ms + _PROBE_INTERVAL_MS
 
 
 class Deadlines:
@@ -106,11 +110,15 @@ class Deadlines:
 
     def end_wait(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> bool:
         """Return whether a query that omits node has waited long enough for it."""
+        if now_ms >= node.probe_ms:
+            node.probe, node.probe_ms = peers, now_ms + _PROBE_INTERVAL_MS
+        if node.probe is not peers:
+            return True
         if not peers.is_known:
             return False
         if now_ms < node.retry_ms:
             start_ms = self._find_start_times().get(peers, peers.sent_ms)
-            return now_ms >= start_ms + _OMITTED_FACTOR * _predict_ms(node, peers, start_ms, 1)
+            return now_ms >= start_ms + _PROBE_FACTOR * _predict_ms(node, peers, start_ms, 1)
         if self._measure_lateness(node, peers, now_ms) <= 0:
             return False
         node.retry_ms = now_ms + _RETRY_INTERVAL_MS

@@ -39,6 +39,8 @@ _RETURN_PAUSE_FRACTION = 0.2
 # Smaller changes in the share of missing residents are the ordinary churn of a large fleet.
 _MIN_RETURNED_SHARE = 0.0025
 _MIN_REPORTED_SHARE = 0.01
+# A decision takes time for each node, so a waiting job repeats it every 40 ms among 2,000.
+_NODES_CHECKED_PER_MS = 50
 # A fleet of 2,000 nodes adds an entry every 200 s at most.
 _ABSENCE_INTERVAL_MS_PER_NODE = 100
 
@@ -81,7 +83,8 @@ class OutageGate:
         self._count_key: object = None
         # The residents who were missing before nodes last returned, or 0 while there is no wait.
         self._missing_count = 0
-        self._is_blocked = False
+        self._is_blocked = self._is_admitted = False
+        self._admission_due_ms = -math.inf
         self._started_ms = self._return_pause_ms = 0.0
         self._checked_ms = self._blocked_total_ms = 0.0
         self._returned_ms = self._report_ms = -math.inf
@@ -116,6 +119,13 @@ class OutageGate:
 
     def admit_query(self, job: Job, time_ms: int) -> bool:
         """Return whether a job without queries may open one. Otherwise it may be paused."""
+        if self._ledger.now_ms >= self._admission_due_ms:
+            self._is_admitted = self._decide_admission(job, time_ms)
+            interval_ms = len(self._ledger.state.registry.nodes) / _NODES_CHECKED_PER_MS
+            self._admission_due_ms = self._ledger.now_ms + interval_ms
+        return self._is_admitted
+
+    def _decide_admission(self, job: Job, time_ms: int) -> bool:
         now_ms, was_blocked = self._ledger.now_ms, self._is_blocked
         self._blocked_total_ms += was_blocked * (now_ms - self._checked_ms)
         self._checked_ms = now_ms
@@ -186,6 +196,7 @@ class OutageGate:
         silences: Silences,
     ) -> bool:
         """Start or continue a wait and return True, unless the job can spare those residents."""
+        self._admission_due_ms = -math.inf
         if not self._must_wait(job, missing_counts, eligible_count, time_ms, silences):
             return False
         if not self._missing_count:

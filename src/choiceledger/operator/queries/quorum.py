@@ -1,14 +1,9 @@
 """Decides when a query stops waiting for its remaining nodes. See journal/slow-nodes.md."""
 
-import math
-
 from msgspec.structs import astuple
 
 from choiceledger.ledger.entries import QueryOpened
 from choiceledger.protocol.messages import AnswerCounts
-
-_MIN_GRACE_MS = 30
-_GRACE_FRACTION = 0.1
 
 
 class Quorum:
@@ -25,14 +20,8 @@ class Quorum:
         minimum_cohort_size: int,
         max_silent_count: int,
         eligible_counts: dict[str, int],
-        now_ms: float,
-        depth: int,
     ) -> None:
-        """eligible_counts holds the number of eligible residents in each relay's batch.
-
-        depth counts the queries that nodes compute in turn up to this one, and so share its time.
-        """
-        self._grace_fraction = _GRACE_FRACTION / depth
+        """eligible_counts holds the number of eligible residents in each relay's batch."""
         self._minimum_node_count = entry.minimum_node_count
         self._minimum_cohort_size = minimum_cohort_size
         self._max_silent_count = max_silent_count
@@ -40,22 +29,15 @@ class Quorum:
         self._total = AnswerCounts(0, 0, sum(eligible_counts.values()))
         self._max_late_count = entry.compute_max_late_count(self._total.awaited_count)
         self.counts = {name: AnswerCounts(0, 0, count) for name, count in eligible_counts.items()}
-        self._started_ms = now_ms
-        self.cutoff_ms = math.inf
+        self.is_reached = False
 
-    def record_counts(
-        self, relay_name: str, counts: AnswerCounts, now_ms: float, silent_count: int = 0
-    ) -> None:
+    def record_counts(self, relay_name: str, counts: AnswerCounts, silent_count: int = 0) -> None:
         fields = zip(*map(astuple, (self._total, counts, self.counts[relay_name])), strict=True)
         total = self._total = AnswerCounts(*(value + new - old for value, new, old in fields))
         self.counts[relay_name], self._silent_counts[relay_name] = counts, silent_count
-        if (
+        self.is_reached = (
             total.node_count >= self._minimum_node_count
             and total.included_count >= self._minimum_cohort_size
             and total.awaited_count <= self._max_late_count
             and sum(self._silent_counts.values()) <= self._max_silent_count
-        ):
-            grace_ms = max(_MIN_GRACE_MS, self._grace_fraction * (now_ms - self._started_ms))
-            self.cutoff_ms = min(self.cutoff_ms, now_ms + (grace_ms if total.awaited_count else 0))
-        else:
-            self.cutoff_ms = math.inf
+        )

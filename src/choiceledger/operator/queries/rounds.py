@@ -138,8 +138,6 @@ class SumCollection:
             job.compute_minimum_cohort_size(query.eligible_count, unqueried_count),
             self._spare_resident_count,
             counts,
-            ledger.now_ms,
-            sum(not each.seal and each.index <= query.index for each in job.queries),
         )
 
     @property
@@ -193,7 +191,7 @@ class SumCollection:
         return any(node[0] in names for batch in self._unanswered.values() for node in batch.nodes)
 
     def send_cutoff_if_due(self) -> None:
-        if self._ledger.now_ms < self._quorum.cutoff_ms:
+        if not self._quorum.is_reached:
             return
         for relay_name in self._unanswered:
             awaited_count = self._quorum.counts[relay_name].awaited_count
@@ -217,11 +215,9 @@ class SumCollection:
             self._add_partial_sum(relay_name, reply)
             self._share_peer_times(reply.work_size)
             counts = AnswerCounts(sum(reply.has_answered), count_residents(reply.included), 0)
-            self._quorum.record_counts(relay_name, counts, self._ledger.now_ms)
+            self._quorum.record_counts(relay_name, counts)
         else:
-            self._quorum.record_counts(
-                relay_name, reply.counts, self._ledger.now_ms, reply.silent_count
-            )
+            self._quorum.record_counts(relay_name, reply.counts, reply.silent_count)
 
     def find_wrong_cohort(self) -> str:
         """Return a relay whose residents do not match its nodes' checksums, or an empty string.
@@ -250,7 +246,7 @@ class SumCollection:
         batch = self._unanswered.pop(relay_name)
         self._spare_node_count -= len(batch.nodes)
         self._spare_resident_count -= count_residents(batch.eligibility)
-        self._quorum.record_counts(relay_name, AnswerCounts(0, 0, 0), self._ledger.now_ms)
+        self._quorum.record_counts(relay_name, AnswerCounts(0, 0, 0))
 
     def _is_intact(self, relay_name: str, partial: PartialSum) -> bool:
         batch = self._unanswered[relay_name]

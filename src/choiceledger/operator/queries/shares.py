@@ -64,6 +64,7 @@ class ShareHolder:
         self._worker = WorkerClient(link)
         self._send = send
         self._pending: dict[bytes, _PendingQuery] = {}
+        self._seen_index = 0
         # What the worker has been sent. It has every session of _sent_sessions.
         self._sent_key: EpochKey | None = None
         self._sent_session_indices: set[int] = set()
@@ -95,10 +96,15 @@ class ShareHolder:
         state = self._ledger.state
         if self._sent_key is not self._keys.key:
             self._send_key()
+        # A seal can commit along with a later vouch, which may forbid its release.
+        if not self._pending or self._ledger.replica.membership != state.membership:
+            return
+        is_new_state, self._seen_index = (
+            state.applied_index != self._seen_index,
+            state.applied_index,
+        )
         for query_hash, pending in list(self._pending.items()):
-            # A seal can commit along with a later vouch, which may forbid its release.
-            is_membership_pending = self._ledger.replica.membership != state.membership
-            if pending.index > state.applied_index or is_membership_pending:
+            if pending.index > state.applied_index or not (is_new_state or pending.has_changed):
                 continue
             query = state.jobs.find_query(pending.index)
             if (

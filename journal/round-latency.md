@@ -1,0 +1,52 @@
+# The servers' part of a round
+
+## Problem
+
+Once nodes are fast, a fit is about ten rounds in turn, so whatever the servers add is paid ten times. The simulation measures that exactly, as the time from the last answer that
+a query needs until the relays send the next query (`tests/deterministic/test_round_latency.py`: 5 operators, 40 nodes with lognormal times, round trips of 15 ms, no CPU time).
+
+## The limit
+
+| Exchange | Why it stays |
+|---|---|
+| The relay and the leader | The sum goes up, and the next query comes down |
+| The seal's commit | No share may leave before it |
+| The shares | A minority must not hold a whole mask, and a follower learns of a commit only from the leader |
+| The step's commit, with the next opening | No query may reach a node before it, or a revocation could be overtaken |
+| In a search query, the cutoff | One relay's counts cannot decide a quorum, and sums with every report would [load the leader](slow-nodes.md#quorum-seals-for-search-queries) |
+
+That is 60 ms for a query that waits for everyone, which it already took, and 75 ms for a search query.
+
+## Changes
+
+Milliseconds for a search query, as the mean and the worst of 29 rounds:
+
+| Version | Nodes take 500 ms | Nodes take 100 ms |
+|---|---|---|
+| Before | 179, 210 | 114, 139 |
+| Only: a relay reports each of its last quarter of answers at once, instead of at its tick | 165, 194 | 107, 125 |
+| Only: no grace period, which was a tenth of the query's time, or 30 ms | 86, 100 | 86, 100 |
+| Both | 75, 75 | 75, 75 |
+
+The grace period bought a few percent more residents in queries that only steer. The cutoff's own round trip still admits the answers that arrive during it.
+
+Three changes save CPU time, and their gains were not measured apart. A waiting job decided its admission at every flush, with several passes over the nodes; it now does so
+every 40 ms among 2,000. A holder of mask keys looked up every pending query at every flush, a tenth of the leader's profile; it now does so after an entry or a request.
+A relay compared every awaited node with 64 recent queries at every tick, a third of its profile.
+
+## A query that is lost
+
+A frozen relay, a lost node or a new leader abandons a query. A new leader cannot resume one that feeds a result, because a vouched log might then
+[hold a second seal](forced-recovery.md#a-sealed-query). But the cost of a repeat was the nodes' computation, and not the query's identity. A node now keeps its clipped sum for a minute, and
+answers the repeat from it with new noise and a new mask. The protocol and the ledger are unchanged. In the simulation, a query of 3 s that loses a relay or its leader at its end no longer
+takes those 3 s again.
+
+The sum is reused only for an equal plan, eligibility, store and weights. So the leader keeps a repeat's weights while they are within 0.5% of the new ones. A node computes again if one of its residents has revoked
+meanwhile, if it had not finished, or if a new leader weights it differently, which is usual while other nodes are absent.
+
+## Concurrent fits
+
+After each answer, a job kept its turn on a node for 500 ms or more, idle, so that its next query would not wait for another job's long step. Among equal jobs that only wasted time. A job now does so only if
+its institution has credit, or if the other step is over 4 times its whole query.
+
+Equal shares by institution would give a fit behind a batch half of each node, and so twice its time plus a step for every round, which misses the target by construction. The credit of 10 s makes a short fit go first.
