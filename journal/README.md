@@ -76,6 +76,9 @@ Each entry records a design decision, the options and their measurements. Figure
 | [queries-in-flight](queries-in-flight.md) | A job overlaps up to 16 queries, and only the oldest can be sealed |
 | [query-size](query-size.md) | Relays encode candidates losslessly from earlier ones: 3.0 KB a query instead of 10.9 |
 | [slow-nodes](slow-nodes.md) | Estimation queries wait for live nodes. Cutting them off saves 2 s, and moves an estimate by up to 20 standard errors |
+| [gray-failures](gray-failures.md) | A relay derives a node's deadline from its peers, and an impaired leader hands over. A hung node costs about 10 s once instead of 300 s a job. Founding needs no vouch |
+| [wrong-hosts](wrong-hosts.md) | A fit's replicates and each node's own sum of scores show a host with an inverted column, at no cost in a large consortium |
+| [round-latency](round-latency.md) | Without a grace period, the servers add five round trips to a search round: 75 ms instead of 179. A repeated query reuses the nodes' sums |
 | [slow-links](slow-links.md) | Slow links send each frame on two connections: 0.66 s to the last answer instead of 1.30 |
 | [outages](outages.md) | A job pauses beyond its outage limit. Without that, a fit converged 34 standard errors off |
 | [links](links.md) | Certificates are ECDSA P-256, and internal links check a role and a name instead of a host name |
