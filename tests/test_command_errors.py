@@ -25,7 +25,7 @@ def run_main(monkeypatch, capsys, tmp_path):
         (
             "validate base --purpose planning",
             2,
-            "'--epsilon'. (see `choiceledger compare --help`)",
+            "'--epsilon'. (see `choiceledger validate --help`)",
         ),
         ("consortium issue authority", 2, "Choose from: operator, relay"),
         ("job list", 1, "no client configuration"),
