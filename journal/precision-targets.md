@@ -12,7 +12,7 @@ Every stage of a fit prices its queries as shares of a budget. Under a cap of ep
 | Run a whole fit, and repeat it with twice the budget | Pays for the search again, and up to four times the need. Not built |
 | **Keep the shares, of a budget that starts low and rises** | Chosen. The session has one new method, `set_budget`, and an extension is the same operation |
 
-The first budget is 60% of the cost for ordinary diaries, so it rarely has to fall. Each round sets it from the measured noise and sampling error of the median parameter. The estimand's count of capped residents follows the budget.
+The first budget is 40% of the cost for ordinary diaries, so it rarely has to fall. Each round sets it from the measured noise and sampling error of the median parameter. The estimand's count of capped residents follows the budget.
 
 ## What each rule gains
 

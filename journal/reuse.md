@@ -16,6 +16,8 @@ It repeats the separation and information tests, so even an extension that needs
 **Departures.** An exact match of the populations would forbid nearly every reuse, at 1,000 revocations an hour. Ignoring them would describe residents who have left. So the old sums get the allowance of any earlier round: those who left may differ by two standard
 deviations between residents. That is cautious. If they were a random sample, a share d would move the estimate by √d standard errors, not by d √n. With 400,000 residents, 700 departures halve the old sums' worth. A measured allowance would need a release about residents who have revoked, which is not possible.
 
+**A fit without a record** was at first extended by a warm start. A tester found that this paid in full without a word, and returned wider intervals than its base. It is now refused.
+
 **Changed diaries** refuse an extension, although the same allowance could cover them, because a result should name one version of the diaries.
 
 **Not built: a cheap variant that adds a term.** At the base's estimate and a new coefficient of 0, the base's scores are exactly the variant's, so only the new axis, the Hessian's new rows and one [difference of scores](specification-search.md) would have to be paid for.

@@ -34,7 +34,7 @@ def assert_near_truth(parameters):
 def test_fit_spends_a_small_part_of_its_cap(cluster, base):
     assert base.converged and base.statistics["precision"].value < 1.6
     plan = cluster.client.plan(MODEL_TEXT, precision=1.5, **CAP)
-    assert plan.rho / 2 < base.rho_spent and base.epsilon_spent < 25
+    assert plan.rho / 3 < base.rho_spent and base.epsilon_spent < 25
     assert plan.cap_epsilon == base.epsilon == 50
     allowance = plan.remaining_allowances[0]
     assert allowance.fit_count == int(allowance.rho / plan.rho)
@@ -79,6 +79,12 @@ def test_start_from_reuses_sums_only_for_the_same_model_and_sample(cluster, base
     assert "reused_rho" not in other.statistics
     with pytest.raises(ApiError, match="another purpose, institution or sample"):
         cluster.client.extend("base", sample="holdout", epsilon=5.0)
+
+
+def test_fit_without_a_record_is_not_silently_paid_for_again(cluster):
+    search = cluster.client.search({"only": MODEL_TEXT}, purpose=PURPOSE, epsilon=100.0)
+    with pytest.raises(ApiError, match="cannot be extended, because"):
+        cluster.client.extend(search.get_fit("only"), epsilon=5.0)
 
 
 @pytest.mark.parametrize("precision", [1.0, 0.5, np.nan, np.inf])

@@ -95,8 +95,9 @@ def test_extension_pays_only_for_the_missing_precision():
     bases = [run_fit(1.5, seed) for seed in range(8)]
     results = [extend_fit(base, 1.3) for base in bases]
     assert all(x.estimate.converged and measure_width(x) < 1.15 * 1.3 for x in results)
-    cold_units = sum(count_units(run_fit(1.3, seed)) for seed in range(8))
-    assert sum(map(count_units, results)) < 0.7 * cold_units
+    # A fit whose noise passes for a tail costs several times more, so means say little.
+    totals = [count_units(x) + count_units(y) for x, y in zip(bases, results, strict=True)]
+    assert np.median(totals) < 1.25 * np.median([count_units(run_fit(1.3, x)) for x in range(8)])
     assert not any(step.plan.is_search for result in results for step in result.steps)
 
 

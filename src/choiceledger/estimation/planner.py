@@ -285,7 +285,7 @@ class FitPlanner:
             self._step_count > 0,
         )
         session = self._session
-        session.target_precision = task.precision
+        session.target_precision, session.keeps_record = task.precision, self._keeps_record
         if record := decode_record(task.base_record):
             _restore_session(session, record)
         elif task.precision:

@@ -68,6 +68,7 @@ class FitSession:
         available_units: what the ledger still lets the job spend.
         changed_count: that of the latest step.
         record: what a later job can continue from, once the estimation has begun.
+        keeps_record: whether the result will hold record.
         outcome: what the committed estimate came from, for the members of a search.
     """
 
@@ -86,6 +87,7 @@ class FitSession:
     changed_share: float = 0.0
     outcome: "tuple[Scales, Inference] | None" = None
     record: "FitRecord | None" = None
+    keeps_record: bool = False
     cohort_size: int = field(init=False)
     generator: np.random.Generator = field(init=False)
     target_precision: float | None = field(init=False, default=None)
@@ -114,7 +116,7 @@ class FitSession:
         """Return a session in other parameters that goes on from this one, for `run_converted`."""
         inner = copy.copy(self)
         inner.model, inner.atlas, inner.is_first_start = model, atlas, False
-        inner.record = None
+        inner.record, inner.keeps_record = None, False
         inner.incumbent = inner.round_parameters(incumbent)
         return inner
 

@@ -42,6 +42,9 @@ class EarlierJobs(Protocol):
     def get_start(self, job_id: str) -> tuple[dict[str, float], bytes]:
         """Return the estimates of a fit by name, and their covariance, converged or not."""
 
+    def has_unstored_measurements(self, job_id: str) -> bool:
+        """Return whether a fit has standard errors, but no record to continue from."""
+
     def get_fitted_model(self, job_id: str) -> "FittedModel":
         """Return a fit or a calibration that has converged."""
 

@@ -25,10 +25,14 @@ _HEAVY_TAIL_CAP = 4
 
 @dataclass(frozen=True)
 class Allocation:
-    """Fractions of a round's budget. The scores get the rest."""
+    """Fractions of a round's budget. The scores get the rest.
+
+    is_basis_final says that further rounds would improve neither the point nor the basis.
+    """
 
     hessian: float = 0.0
     outer_product: float = 0.0
+    is_basis_final: bool = False
 
     @property
     def score(self) -> float:
@@ -84,7 +88,7 @@ def allocate_round(
     is_whitened = values[-1] < TUNING.max_condition_number * values[0]
     needs_products = derivatives.score.relative_cap > _HEAVY_TAIL_CAP or not is_whitened
     if is_within_tolerance and not needs_products:
-        return Allocation()
+        return Allocation(is_basis_final=True)
 
     # The more of the estimate's variance is due to sampling, the more the matrices matter.
     sampling_fraction = 1 / (1 + final_noise_ratio**2)
@@ -94,7 +98,9 @@ def allocate_round(
         # As it stands the fit will fail, whatever the scores get.
         fraction *= 2
     product_weight = max(fraction, needs_products * sampling_fraction)
-    return Allocation(fraction, TUNING.outer_product_share * product_weight)
+    # The outer products' own noise spreads their eigenvalues.
+    is_final = is_within_tolerance and values[-1] < TUNING.max_condition_number**2 * values[0]
+    return Allocation(fraction, TUNING.outer_product_share * product_weight, bool(is_final))
 
 
 def _lacks_information(derivatives: PooledDerivatives) -> bool:

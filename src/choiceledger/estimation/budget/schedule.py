@@ -24,9 +24,9 @@ LAST_MOVE_ATTEMPT_COUNT = 8
 _RESERVE_VARIANCE_FRACTION, _MAX_RESERVE_FRACTION = 0.04, 1 / 4
 # With a target precision, the budget is at most this multiple of what is spent.
 MAX_BUDGET_GROWTH = 3.0
-# A need of the first multiple of the cap ends a fit, once it has spent the second. Earlier, the
-# allowance for a tail that noise hides overstates the need.
-_UNAFFORDABLE_RATIO, _MIN_DECIDING_FRACTION = 1.5, 1 / 12
+# A need of the first multiple of the cap ends a fit whose spending is within these fractions of the
+# cap. Earlier, the allowance for a hidden tail overstates the need. Later, little would be saved.
+_UNAFFORDABLE_RATIO, _DECIDING_FRACTIONS = 1.5, (1 / 12, 1 / 3)
 _MAX_OVERHEAD_RATIO = 4
 
 
@@ -118,10 +118,8 @@ class EstimationSchedule:
             self._limit_spending(inference, spent_units * len(weights) / self._round_count)
         elif not self._adjust_budget(inference, session.target_precision, next_allocation):
             weights, self._useful_units = [1.0], spent_units / (self._round_count - len(weights))
-        is_noise_small = session.target_precision or self.forecast_noise(inference) < 0.5
-        if len(weights) > 1 and not next_allocation.hessian and is_noise_small:
-            # A better basis is not worth the time of more rounds. The last round must start near
-            # the estimate, for the convergence test.
+        if len(weights) > 1 and next_allocation.is_basis_final:
+            # The last round must start near the estimate, for the convergence test.
             is_near = 2 * self._spent_fraction > 1
             weights = [1.0] if is_near else [sum(weights[:-1]), weights[-1]]
         self._weights = weights
@@ -160,8 +158,9 @@ class EstimationSchedule:
 
 
 def is_unaffordable(session: FitSession, needed_budget: float) -> bool:
-    is_known = session.spent_units > _MIN_DECIDING_FRACTION * session.cap_units
-    return is_known and needed_budget > _UNAFFORDABLE_RATIO * session.cap_units
+    lower, upper = _DECIDING_FRACTIONS
+    is_deciding = lower < session.spent_units / session.cap_units < upper
+    return is_deciding and needed_budget > _UNAFFORDABLE_RATIO * session.cap_units
 
 
 def compute_needed_budget(

@@ -22,8 +22,9 @@ _PRECISION_TOLERANCE = 1.04
 # The noise in a mean of whitened scores without extreme residents is that of this clip norm, over
 # their root mean square. The scores get this fraction of a fit's budget.
 TYPICAL_CLIP_NORM, TYPICAL_SCORE_FRACTION = 2.4, 0.6
-# The first budget is this fraction of the typical cost, since a budget only rises.
-_FIRST_BUDGET_FRACTION = 0.6
+# Over the least cost, which those two give: the first budget, since a budget only rises, and the
+# cost of the synthetic populations.
+_FIRST_BUDGET_FRACTION, _TYPICAL_COST_RATIO = 0.6, 1.5
 # At the least budget that `funding` allows, a fit often fails. It needs half of that noise.
 _SAFE_DEFICIT = 1 / 4
 # If absent residents alone exceed the precision, noise is still allowed this part of its variance.
@@ -48,9 +49,13 @@ def forecast_budget(
     return math.ceil(min(factor * session.context.rho_units, MAX_JOB_RHO_UNITS))
 
 
+def forecast_least_cost(first_budget: int) -> int:
+    return math.ceil(first_budget / _FIRST_BUDGET_FRACTION)
+
+
 def forecast_typical_cost(first_budget: int, usable_percent: float | None) -> int:
     """Return what a fit with that first budget costs if no resident is extreme."""
-    units = first_budget / _FIRST_BUDGET_FRACTION * 100 / (usable_percent or 100)
+    units = _TYPICAL_COST_RATIO * forecast_least_cost(first_budget) * 100 / (usable_percent or 100)
     return math.ceil(min(units, MAX_JOB_RHO_UNITS))
 
 
@@ -105,9 +110,13 @@ def describe_shortfall(session: FitSession, inference: Inference) -> tuple[str, 
     precision = session.target_precision
     if not precision or is_precise(inference, precision):
         return ()
-    units = compute_missing_units(session, inference, precision) / TYPICAL_SCORE_FRACTION
+    factor = compute_variance_factor(inference, precision)
+    if session.keeps_record:
+        command, factor = "`job extend`", factor - 1
+    else:
+        command = "a new fit"
     return (
         f"precision {precision:g} not reached: the standard errors are "
-        f"{measure_precision(inference):.2g} times the non-private ones (`job extend` needs an "
-        f"epsilon of about {format_epsilon(units)} or more to reach it)",
+        f"{measure_precision(inference):.2g} times the non-private ones ({command} needs an "
+        f"epsilon of about {format_epsilon(factor * session.spent_units)} or more to reach it)",
     )

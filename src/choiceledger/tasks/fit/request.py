@@ -42,5 +42,10 @@ class ExtensionRequest(TaskRequest, frozen=True, tag="extend"):
         model_text = jobs.get_model_text(self.fit)
         if not isinstance(task := jobs.get_task(self.fit), FitTask):
             raise RequestError(f"job {self.fit!r} is not a fit")
+        if jobs.has_unstored_measurements(self.fit):
+            raise RequestError(
+                f"job {self.fit!r} cannot be extended, because it has a nonlinear term, is part of "
+                f"a search or ran on an earlier release; `fit --start-from {self.fit}` pays in full"
+            )
         proposer: Proposer = "newton" if task.proposer == "newton" else "surrogate"
         return FitRequest(model_text, None, proposer, self.fit).create_task(jobs, None)

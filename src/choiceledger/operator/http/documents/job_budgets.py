@@ -8,7 +8,7 @@ import msgspec
 from choiceledger.api import jobs as api
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.tasks import Task
-from choiceledger.estimation.budget.targets import format_epsilon
+from choiceledger.estimation.budget.targets import forecast_least_cost, format_epsilon
 from choiceledger.ledger.residents.consent import DataUse
 from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.documents.job_plans import round_down_count
@@ -74,10 +74,11 @@ async def forecast_instalment(
 
 def describe_insufficient_cap(budget: JobBudget, instalment_rho_units: int) -> str:
     """Return why the job cannot start, or an empty string."""
-    if instalment_rho_units <= budget.rho_units:
+    units = forecast_least_cost(instalment_rho_units)
+    if not budget.precision or units <= budget.rho_units:
         return ""
     return (
         f"precision {budget.precision:g} needs an epsilon of at least "
-        f"{format_epsilon(instalment_rho_units)}, and more on real surveys, but the cap is "
+        f"{format_epsilon(units)}, and more on real surveys, but the cap is "
         f"{budget.epsilon:g}; raise --precision or --epsilon, or give only --epsilon to spend that"
     )

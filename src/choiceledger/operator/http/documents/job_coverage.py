@@ -55,8 +55,9 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             cause += ", or their node had to read other diaries,"
         if not job.rules.retains_diary_versions:
             cause = "left, or their node imported trips,"
+        earlier = ", or since those that it continues began" * bool(job.submission.base_job_id)
         warnings.append(
-            f"{changed_count:,} residents {cause} while the job ran. "
+            f"{changed_count:,} residents {cause} while the job ran{earlier}. "
             "The result describes the residents and diaries of its last step, and the intervals "
             "allow for earlier measurements. Repeat the job if they are too wide"
         )
@@ -87,6 +88,12 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             "their nodes were suspended, had been absent for a week or were removed by "
             "`job continue`. "
             f"The intervals may not cover {_describe_bias(coverage.not_expected, most_count)}"
+        )
+    if job.submission.base_job_id and coverage.joined_late > tolerance:
+        warnings.append(
+            f"the result omits {coverage.joined_late:.1%} of the consenting residents, who were "
+            "not in the job that it continues; a new `fit` includes them. "
+            f"The intervals may not cover {_describe_bias(coverage.joined_late, most_count)}"
         )
     if coverage.retired > max(tolerance, _MIN_NOTABLE_BIAS / math.sqrt(most_count)):
         warnings.append(

@@ -11,6 +11,7 @@ from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.tasks import Task, check_units
+from choiceledger.estimation.reuse import is_record_readable
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.records import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
@@ -90,6 +91,10 @@ class _EarlierJobs:
         if not (values := get_parameters(job)):
             raise RequestError(f"job {job_id!r} has no estimates")
         return dict(zip(job.submission.parameter_names, values, strict=True)), estimate.covariance
+
+    def has_unstored_measurements(self, job_id: str) -> bool:
+        estimate = _get_finished_fit(self.call, job_id)[2]
+        return any(estimate.standard_errors) and not is_record_readable(estimate.record)
 
     def get_fitted_model(self, job_id: str) -> records.FittedModel:
         return _get_fitted_model(self.call, job_id)
