@@ -13,8 +13,8 @@ import os
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import collections
-import multiprocessing
-from concurrent.futures import ThreadPoolExecutor
+import contextlib
+from concurrent.futures import Executor, ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -31,17 +31,22 @@ from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.task import FitTask
 from choiceledger.likelihood import create_likelihood
-from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
+from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.intervals import INTERVAL_Z
-from choiceledger.simulation.synthetic.populations import concatenate_diaries, generate_node
+from choiceledger.queries.records import QueryPlan
+from choiceledger.simulation.synthetic.populations import (
+    concatenate_diaries,
+    generate_node,
+    generate_population,
+)
 from choiceledger.tasks.resident_vectors import warm_up
 
 LIFETIME_RHO = convert_epsilon_to_rho_units(3.0, DEFAULT_DELTA) * RHO_UNIT
 _MAX_DISTANCE, _MAX_WIDTH = 1.5, 2.0
-_MAX_POOLED_TRIP_COUNT = 5_000_000
+_MIN_ONE_STEP_COUNT = 20_000
 
 
 @dataclass(frozen=True)
@@ -51,7 +56,7 @@ class Trial:
     precision: float | None
     epsilon: float
     extended_precision: float | None
-    thread_count: int
+    shard_count: int
     pooled_directory: Path
 
 
@@ -78,17 +83,30 @@ def sum_costs(result: HarnessResult) -> dict[str, float]:
     return costs
 
 
-def compute_one_step_fit(model, groups: list[Diaries], rows, truth: np.ndarray) -> list[np.ndarray]:
-    """Return the estimates and standard errors of one scoring step from the generating values.
+_shard: dict[str, Any] = {}
 
-    That equals the pooled fit to within 1 / sqrt(residents) standard errors, and is far quicker.
-    """
-    step, size = 2.0**-10, len(truth)
-    centre = truth.astype(np.float32).astype(np.float64)
 
-    def compute_scores(diaries: Diaries) -> np.ndarray:
+def _load_shard(trial: Trial, node_indices: np.ndarray, task: FitTask) -> int:
+    """Generate some of the nodes in this process, and return their resident count."""
+    spec = CASES[trial.case]
+    count = max(len(node_indices) * spec.resident_count // spec.node_count // 2000, 1)
+    _shard["groups"] = [
+        concatenate_diaries([generate_node(spec, trial.seed, int(index))[1] for index in group])
+        for group in np.array_split(node_indices, count)
+    ]
+    _shard["nodes"] = InProcessNodes(task, _shard["groups"], 100 * trial.seed + node_indices[0])
+    return _shard["nodes"].resident_count
+
+
+def _sum_shard(plan: QueryPlan, rows: np.ndarray) -> np.ndarray:
+    return _shard["nodes"].sum_vectors(plan, rows)
+
+
+def _compute_shard_scores(model: Model, centre: np.ndarray) -> np.ndarray:
+    step, size, scores = 2.0**-10, len(centre), []
+    for diaries in _shard["groups"]:
         likelihood = create_likelihood(model, diaries, np.random.default_rng(0))
-        differences = [
+        upper, lower = (
             likelihood.score_candidates(
                 np.vstack([centre, centre + sign * step * np.eye(size)]),
                 np.arange(diaries.resident_count),
@@ -97,42 +115,61 @@ def compute_one_step_fit(model, groups: list[Diaries], rows, truth: np.ndarray) 
                 False,
             ).differences[:, 1:]
             for sign in (1, -1)
-        ]
-        return (differences[0] - differences[1]) / (2 * step)
+        )
+        scores.append((upper - lower) / (2 * step))
+    return np.vstack(scores)
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        scores = np.vstack(list(executor.map(compute_scores, groups)))[rows]
-    covariance = np.linalg.inv(scores.T @ scores)
-    return [centre + covariance @ scores.sum(axis=0), np.sqrt(np.diag(covariance))]
+
+class ShardedNodes(InProcessNodes):
+    """Each executor is one process with a part of the nodes. Threads would share one core."""
+
+    def __init__(self, trial: Trial, task: FitTask, executors: list[Executor]) -> None:
+        parts = np.array_split(range(CASES[trial.case].node_count), len(executors))
+        pairs = zip(executors, parts, strict=True)
+        futures = [executor.submit(_load_shard, trial, part, task) for executor, part in pairs]
+        self._offsets = np.cumsum([0, *(future.result() for future in futures)])
+        self._executors, self.resident_count = executors, int(self._offsets[-1])
+
+    def sum_vectors(self, plan, cohort, thread_count=1):
+        parts = np.split(cohort, np.searchsorted(cohort, self._offsets[1:-1]))
+        shards = zip(self._executors, parts, self._offsets, strict=False)
+        futures = [executor.submit(_sum_shard, plan, rows - x) for executor, rows, x in shards]
+        return sum(future.result() for future in futures)
+
+    def fit_one_step(self, model: Model, rows: np.ndarray, truth: np.ndarray) -> list[np.ndarray]:
+        """Return the estimates and standard errors of one scoring step from the generating values.
+
+        That differs from the pooled fit by about 1 / sqrt(residents) errors, and is far quicker.
+        """
+        centre = truth.astype(np.float32).astype(np.float64)
+        futures = [each.submit(_compute_shard_scores, model, centre) for each in self._executors]
+        scores = np.vstack([future.result() for future in futures])[rows]
+        covariance = np.linalg.inv(scores.T @ scores)
+        return [centre + covariance @ scores.sum(axis=0), np.sqrt(np.diag(covariance))]
 
 
 def run_trial(trial: Trial) -> list[dict[str, Any]]:
     """Return the record of the fit, and that of its extension."""
     spec = CASES[trial.case]
     rows, model = select_eligible_rows(spec, trial.seed), parse_model(spec.model_text)
-    groups = [
-        concatenate_diaries([generate_node(spec, trial.seed, int(index))[1] for index in group])
-        for group in np.array_split(range(spec.node_count), max(spec.resident_count // 2000, 1))
-    ]
-    truth = np.array([spec.truth[name] for name in model.parameter_names])
-    if not (path := trial.pooled_directory / f"{trial.case}-{trial.seed}.npy").exists():
-        path.parent.mkdir(parents=True, exist_ok=True)
-        if spec.trip_count > _MAX_POOLED_TRIP_COUNT:
-            np.save(path, compute_one_step_fit(model, groups, rows, truth))
-        else:
-            diaries, count = concatenate_diaries(groups), trial.thread_count
-            pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=count)
-            np.save(path, [pooled.estimates, pooled.standard_errors])
-    optimum, errors = np.load(path)
     task = FitTask(spec.model_text, precision=trial.precision)
-    nodes = InProcessNodes(task, groups, trial.seed)
-
-    def run_fit(task: FitTask, seed: int) -> HarnessResult:
-        return run_job(task, nodes, trial.epsilon, seed, rows=rows, thread_count=trial.thread_count)
-
-    results = [run_fit(task, trial.seed)]
-    if precision := trial.extended_precision:
-        results.append(run_fit(create_extension(task, results[0], precision), trial.seed + 10**6))
+    truth = np.array([spec.truth[name] for name in model.parameter_names])
+    with contextlib.ExitStack() as stack:
+        executors = [stack.enter_context(ProcessPoolExecutor(1)) for _ in range(trial.shard_count)]
+        nodes = ShardedNodes(trial, task, executors)
+        if not (path := trial.pooled_directory / f"{trial.case}-{trial.seed}.npy").exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            if spec.resident_count >= _MIN_ONE_STEP_COUNT:
+                np.save(path, nodes.fit_one_step(model, rows, truth))
+            else:
+                diaries = generate_population(spec, trial.seed)[1]
+                pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=1)
+                np.save(path, [pooled.estimates, pooled.standard_errors])
+        results = [run_job(task, nodes, trial.epsilon, trial.seed, rows=rows)]
+        if precision := trial.extended_precision:
+            task = create_extension(task, results[0], precision)
+            results.append(run_job(task, nodes, trial.epsilon, trial.seed + 10**6, rows=rows))
+    optimum, errors = np.load(path)
     return [
         {
             "converged": result.estimate.converged,
@@ -182,11 +219,11 @@ def summarize_records(records: list[dict[str, Any]]) -> str:
 def main(cases, seed_count, first_seed, precision, **settings) -> None:
     warm_up()
     core_count = len(os.sched_getaffinity(0))
-    settings |= {"precision": precision or None, "thread_count": max(core_count // seed_count, 1)}
-    with multiprocessing.get_context("fork").Pool(min(core_count, seed_count)) as pool:
+    settings |= {"precision": precision or None, "shard_count": max(core_count // seed_count, 1)}
+    with ProcessPoolExecutor(min(core_count, seed_count)) as pool:
         for case in cases:
             trials = [Trial(case, first_seed + index, **settings) for index in range(seed_count)]
-            stages = zip(*pool.map(run_trial, trials, 1), strict=True)
+            stages = zip(*pool.map(run_trial, trials), strict=True)
             for title, records in zip((case, "extension"), stages, strict=False):
                 click.echo(f"{title}\n{summarize_records(list(records))}")
 
