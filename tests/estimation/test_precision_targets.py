@@ -101,19 +101,28 @@ def test_extension_pays_only_for_the_missing_precision():
     assert not any(step.plan.is_search for result in results for step in result.steps)
 
 
-def test_extension_of_a_precise_fit_is_nearly_free():
-    base = run_fit(1.1, 0)
-    result = extend_fit(base, 1.5)
-    assert result.estimate.converged and count_units(result) < count_units(base) / 10
+@pytest.mark.parametrize("base_epsilon", [2.0, 15.0])
+def test_extension_of_a_precise_fit_costs_a_fraction_of_a_new_one(base_epsilon):
+    base = run_job(LOGIT_TASK, generate_binary_diaries(), base_epsilon, 0)
+    result = extend_fit(base, 1.5, epsilon=1.5)
+    assert result.estimate.converged and measure_width(result) < 1.05 * measure_width(base)
+    assert count_units(result) < count_units(run_fit(1.5, 0)) / 3
+
+
+def test_extension_by_an_epsilon_adds_to_the_precision_of_its_base():
+    bases = [run_job(LOGIT_TASK, generate_binary_diaries(), 0.7, seed) for seed in range(5)]
+    results = [extend_fit(base, None, epsilon=0.7) for base in bases]
+    before, after = (np.median([measure_width(x) ** 2 - 1 for x in xs]) for xs in (bases, results))
+    assert all(result.estimate.converged for result in results) and after < 0.7 * before
 
 
 def test_extension_completes_a_fit_whose_iterations_ran_out():
-    task = FitTask(LOGIT_TASK.model_text, iteration_count=4)
-    base = run_job(task, generate_binary_diaries(), 2.0, 0)
-    assert not base.estimate.converged and base.estimate.record
+    tasks = (FitTask(LOGIT_TASK.model_text, iteration_count=count) for count in range(1, 7))
+    fits = (run_job(task, generate_binary_diaries(), 2.0, 0) for task in tasks)
+    base = next(fit for fit in fits if fit.estimate.record)
+    assert not base.estimate.converged
     result = extend_fit(base, None, epsilon=0.5)
-    cold = run_job(LOGIT_TASK, generate_binary_diaries(), 0.5, 0)
-    assert result.estimate.converged and measure_width(result) < measure_width(cold)
+    assert result.estimate.converged and not any(step.plan.is_search for step in result.steps)
 
 
 def test_extension_describes_those_who_remain():

@@ -66,8 +66,9 @@ logger = logging.getLogger(__name__)
 _TOO_NOISY = "too noisy to interpret: {}"
 # A budget that rises by this factor measures the scales again. They may take this share of it.
 _RESCALING_RATIO, _MAX_SCALING_SHARE = 4, 1 / 6
-# A continued fit that is precise enough already spends this fraction of its earlier cost.
-_MIN_CONTINUATION_FRACTION = 0.06
+# A continued fit that is precise enough already spends this fraction of its earlier cost. For that
+# and its last move, the earlier cost counts as at most this multiple of a new fit's first budget.
+_MIN_CONTINUATION_FRACTION, _MAX_FINAL_RATIO = 0.06, 4
 _MAX_PROGRESS = 0.99
 
 
@@ -136,8 +137,9 @@ def _continue_estimation(
     """Run a continued fit's first rounds, which also repeat its tests."""
     if precision := session.target_precision:
         need = compute_needed_budget(session, estimation.inference, precision, Allocation())
-        factors = np.array([1 + _MIN_CONTINUATION_FRACTION, MAX_BUDGET_GROWTH])
-        session.set_budget(np.clip(need, *factors * session.spent_units))
+        spent_units = session.spent_units
+        floor = spent_units * (1 + _MIN_CONTINUATION_FRACTION * session.final_fraction)
+        session.set_budget(np.clip(need, floor, MAX_BUDGET_GROWTH * spent_units))
     return (yield from repeat_estimation(session, scales, estimation))
 
 
@@ -312,6 +314,9 @@ def _restore_session(session: FitSession, record: FitRecord) -> None:
     changed_count = max(session.changed_count - record.changed_count, 0)
     session.changed_share = record.changed_share + changed_count / session.context.resident_count
     session.record, session.mean_weight = record, record.mean_weight
+    precision = session.target_precision
+    own_units = targets.forecast_budget(session, precision) if precision else session.cap_units
+    session.final_fraction = min(_MAX_FINAL_RATIO * own_units / record.spent_units, 1)
     session.spent_units = record.spent_units
     session.set_budget(record.spent_units if session.target_precision else session.cap_units)
 

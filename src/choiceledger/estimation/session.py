@@ -68,6 +68,7 @@ class FitSession:
         available_units: what the ledger still lets the job spend.
         changed_count: that of the latest step.
         record: what a later job can continue from, once the estimation has begun.
+        final_fraction: the part of the budget to which final_share refers, in a small extension.
         keeps_record: whether the result will hold record.
         outcome: what the committed estimate came from, for the members of a search.
     """
@@ -88,6 +89,7 @@ class FitSession:
     outcome: "tuple[Scales, Inference] | None" = None
     record: "FitRecord | None" = None
     keeps_record: bool = False
+    final_fraction: float = 1.0
     cohort_size: int = field(init=False)
     generator: np.random.Generator = field(init=False)
     target_precision: float | None = field(init=False, default=None)
@@ -128,7 +130,7 @@ class FitSession:
     def final_share(self) -> float:
         """The cost of the log-likelihood, which must also detect residents with large weights."""
         weighted_share = TUNING.weighted_final_share if self.model.weight_column else 0.0
-        return max(self.precision.final_share, weighted_share)
+        return self.final_fraction * max(self.precision.final_share, weighted_share)
 
     @property
     def cap_units(self) -> int:

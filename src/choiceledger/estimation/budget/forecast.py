@@ -61,7 +61,11 @@ def forecast_cost(task: FitTask, context: JobContext) -> int:
     model = parse_model(task.model_text)
     units = forecast_budget(FitSession(model, context, model.start_values), task.precision)
     record = decode_record(task.base_record)
-    return max(units - record.spent_units, record.spent_units // 16, 1) if record else units
+    return (
+        max(units - record.spent_units, min(record.spent_units // 16, units // 4), 1)
+        if record
+        else units
+    )
 
 
 def forecast_fit(task: FitTask, context: JobContext) -> Forecast:

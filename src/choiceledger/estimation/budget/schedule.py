@@ -177,4 +177,4 @@ def compute_needed_budget(
     if 4 * np.median(errors) < TUNING.max_hessian_error < errors.max():
         score_units = missing_units + targets.compute_score_units(session, inference)
         units = min(units, _MAX_OVERHEAD_RATIO * score_units)
-    return units / (1 - session.final_share - compute_test_share(session))
+    return units / (1 - session.final_share - session.final_fraction * compute_test_share(session))

@@ -26,6 +26,8 @@ from choiceledger.tasks.search.variant import can_fit_variant, create_variant_ta
 
 # A fit that only starts from another asks everyone, if more than this share has joined since.
 _MAX_NEWCOMER_SHARE = 0.01
+# It also measures again if more than this share has left, as after the suspension of a wrong host.
+_MAX_LEAVER_SHARE = 0.02
 
 
 async def attach_record(
@@ -99,6 +101,8 @@ def _find_blocking_reason(call: Call, job: Job, use: DataUse, is_extension: bool
     newcomer_count -= round_down_count(member_count)
     if newcomer_count > _MAX_NEWCOMER_SHARE * member_count and not is_extension:
         return "residents have joined since"
+    if member_count < (1 - _MAX_LEAVER_SHARE) * population.eligible_count and not is_extension:
+        return "residents have left since"
     return ""
 
 
