@@ -55,9 +55,12 @@ Cells are converged fits. Tuning used seeds 0 to 59; with 30 fits, a difference 
 | All of these, but with the old search | 46 of 60 | |
 | An oracle's start and basis after a quarter of the budget, with a limit of 0.6; without curved axes | 28 of 30; 16 of 30 | 28 of 30 |
 
+On 100 fresh seeds, 86 fits converged, which is a little short of the aim of 9 in 10. Their intervals covered the pooled estimate in 99.7% of cases, the largest error was 2.7 standard errors, and the median width
+5.5 sampling errors. In half of the other fits a coefficient's error given the others exceeded a unit, and in half the Hessian was unresolved.
+
 ## What failed
 
 - A floor on the scores' scale along rare choices, or a ridge on their axes during the estimation: 13 to 18 of 30.
 - Turning the nest parameter's first axis toward its expected ridge changed nothing.
 - Shrinking the estimation's moves as much as the search's left the walking time's coefficient behind: it covered in 52% of the fits.
-- Stopping early. The fits that fail cannot be told from the others within a tenth of the budget, and they still give most parameters an interval.
+- Stopping early. It was not built: the fits that fail have the same diaries and budget as the others, and differ only in later noise.

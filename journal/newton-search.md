@@ -29,6 +29,20 @@ A Hessian is now [one query](joint-hessian-release.md), with the move and the sc
 | A parameter's limit doubles while its derivative does not fall | A constant 16 units from its start took 25 moves |
 | Limits as bounds of the step, and a trust region that grows with the root of the trips | See above |
 
+## Starts and ladders
+
+With 150 trips a resident, `metro`'s second move was rejected or gained little in 4 of 5 fits: a normal coefficient started with five times its standard deviation. Starts now fall with the fifth root of
+the trips beyond ten. Cells are the mean rounds of five searches, scaling included.
+
+| Variant | Rounds |
+|---|---|
+| Before | 7.8 |
+| Half of the lognormals' start; six times the budget for early Hessians | 8.0; 7.2, for twice the budget |
+| That half, and 0.6 of the standard deviations' (about what was chosen) | 6.6 |
+| And four times the budget for early Hessians; and a limit of 1.6 on logarithms | 6.4; 7.0 |
+
+The ladders of all parameters are one query instead of five. At epsilon 0.14, a gradient with three times the noise cut the search from 10.5% to 5.6% of the budget, but it ended twice as far from the optimum, so that was not kept.
+
 ## What failed
 
 On London's logit, with 20 seeds each; the default's median distance was 0.49.

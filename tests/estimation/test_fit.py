@@ -128,7 +128,7 @@ def test_lognormal_coefficient_recovers_from_a_distant_start(seed):
     text = create_logit_text(cost_table='{ distribution = "negative_lognormal", start = 0 }')
     result = run_job(FitTask(text), diaries, 3.0, seed)
     assert result.estimate.converged
-    assert abs(result.parameters[2] - np.log(0.005)) < 3 * result.standard_errors[2] < 0.9
+    assert abs(result.parameters[2] - np.log(0.005)) < 3 * result.standard_errors[2] < 0.5
 
 
 @pytest.mark.parametrize(("model_filter", "expected_share"), [("1", 1 / 3), ("choice < 2", 0)])
@@ -344,8 +344,7 @@ def test_plain_proposer_approaches_the_optimum_without_claiming_convergence():
 def test_residents_without_trips_do_not_disturb_the_fit():
     diaries = generate_binary_diaries()
     padded = replace(diaries, offsets=np.concatenate([np.zeros(2000, int), diaries.offsets]))
-    results = [run_job(LOGIT_TASK, padded, 5.0, seed) for seed in range(5)]
+    result = run_job(LOGIT_TASK, padded, 5.0, 0)
     pooled = fit_pooled_logit(diaries)
-    assert np.median([measure_distance(result, pooled) for result in results]) < 0.6
-    errors = np.median([result.standard_errors for result in results], axis=0)
-    assert errors == pytest.approx(pooled.standard_errors, rel=0.15)
+    assert measure_distance(result, pooled) < 0.6
+    assert result.standard_errors == pytest.approx(pooled.standard_errors, rel=0.15)

@@ -88,12 +88,16 @@ def test_mode_with_a_share_of_4_in_1000_is_estimated():
     assert choices.mean() == pytest.approx(0.004, abs=0.0007)
     results = [run_job(LOGIT_TASK, replace_columns(choice=choices), 4.0, x) for x in range(5)]
     assert_typically_near(results, [-5.9, -0.8, -0.5], 0.4)
+    for result in results[:3]:
+        assert_near(result, [-5.9, -0.8, -0.5], 0.5)
 
 
 def test_wide_constant_of_a_rare_mode_is_estimated():
     """The first round of estimation can put the standard deviation at zero."""
     results = [fit_wide_rare_constant(seed) for seed in (29, 65, 66)]
     assert_typically_near(results, [-5.5, 1.8, -0.8, -0.5], [0.6, 1.0, 0.1, 0.1])
+    for result in results[:2]:
+        assert_near(result, [-5.5, 1.8, -0.8, -0.5], 0.6)
 
 
 def fit_wide_rare_constant(seed):
@@ -197,14 +201,18 @@ def test_standard_errors_include_the_variance_of_long_diaries():
     assert np.mean(ratios, axis=0).min() > 0.97
 
 
-def test_wide_lognormal_coefficient_is_estimated():
+@pytest.mark.parametrize(
+    ("max_error", "seed_count"),
+    [(0.16, 1), pytest.param(0.13, 3, marks=pytest.mark.xfail(strict=True, reason="too wide"))],
+)
+def test_wide_lognormal_coefficient_is_estimated(max_error, seed_count):
     columns, generator = generate_binary_diaries().columns, np.random.default_rng(9)
     coefficients = np.repeat(generator.lognormal(-0.5, 2.5, RESIDENT_COUNT), TRIP_COUNT)
     choices = draw_choices(0.3 - 0.8 * columns["time"] - coefficients * columns["cost"])
     task = FitTask(create_logit_text(cost_table='{ distribution = "negative_lognormal" }'))
-    assert_near(
-        run_job(task, replace_columns(choice=choices), 8.0, 0), [0.3, -0.8, -0.5, 2.5], 0.16
-    )
+    for seed in range(seed_count):
+        result = run_job(task, replace_columns(choice=choices), 8.0, seed)
+        assert_near(result, [0.3, -0.8, -0.5, 2.5], max_error)
 
 
 def test_residents_who_never_vary_are_covered_or_named():

@@ -122,3 +122,4 @@ def test_mixed_logit_at_a_small_epsilon_is_widened_if_its_hessian_is_too_large(m
     # Without the test, the standard error would fall to a quarter.
     error = np.median([result.standard_errors[index] for result in results])
     assert not error < expected.standard_errors[index] / 3
+    assert not results[0].standard_errors[index] < expected.standard_errors[index] / 2

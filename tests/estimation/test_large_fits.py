@@ -1,15 +1,19 @@
 """A well-funded fit of many parameters makes few queries that wait for every node."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.cases.populations import CASES
 from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.search import optimizer
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
+from choiceledger.simulation.synthetic.populations import generate_population
 from choiceledger.tasks.registry import forecast_precision
 
 DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20
@@ -90,3 +94,15 @@ def test_plan_forecasts_the_iterations_of_a_large_fit():
     forecast = forecast_precision(task, result.context)
     assert len(result.steps) / 2 < forecast.iteration_count < 2 * len(result.steps)
     assert "with under 20 trips a resident" in forecast.precision_note
+
+
+def test_mixed_logit_of_40_parameters_takes_few_queries():
+    """Each query is a round trip to every node, and they once tripled unnoticed."""
+    spec = CASES["metro"]
+    source = replace(spec, resident_count=1500, node_count=1, trip_count=1500 * 150)
+    task, rows = FitTask(spec.model_text), np.arange(spec.resident_count) % 1500
+    nodes = ResampledNodes(task, generate_population(source, 1)[1], rows, 0)
+    result = run_job(task, nodes, spec.epsilon, 0)
+    assert result.estimate.converged, result.estimate.warnings
+    assert sum(step.plan.is_search for step in result.steps) <= 8
+    assert len(result.steps) <= 18

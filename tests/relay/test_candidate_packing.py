@@ -7,7 +7,7 @@ from choiceledger.queries.candidate_packing import pack_candidates, unpack_candi
 FINITE = {"allow_nan": False, "allow_infinity": False}
 
 
-@given(arrays("<f4", array_shapes(min_dims=2, max_dims=2, max_side=64), elements=FINITE))
+@given(arrays("<f4", array_shapes(min_dims=2, max_dims=2, max_side=140), elements=FINITE))
 def test_any_finite_candidates_keep_their_bits(candidates):
     assert (
         unpack_candidates(pack_candidates(candidates), candidates.shape[1]) == candidates.tobytes()

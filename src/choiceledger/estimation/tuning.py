@@ -21,6 +21,8 @@ class Tuning:
     start_utility: float = 0.5
     # With fewer trips a resident, a lognormal's sigma starts higher in inverse proportion.
     skewed_trip_count: float = 10.0
+    # With more, the starts fall by this power of the trips: long diaries punish too large a one.
+    long_diary_power: float = 0.2
 
     # The usual cost of a minor query, and the most for one.
     min_round_share: float = 0.005

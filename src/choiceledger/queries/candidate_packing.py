@@ -11,13 +11,33 @@ import zlib
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.queries.records import CANDIDATE_COUNT
+
 _ORIGIN_COUNT = 2
 _REFERENCE_COUNT = 3
 _VALUE_BYTES = 4
 
 
 def pack_candidates(candidates: NDArray[np.float32]) -> bytes:
-    """candidates has shape (candidate_count, parameter_count), with at most 256 rows."""
+    """The search for references is cubic, so each iteration's rows are packed on their own."""
+    starts = range(0, len(candidates), CANDIDATE_COUNT)
+    return b"".join(_pack_rows(candidates[start : start + CANDIDATE_COUNT]) for start in starts)
+
+
+def unpack_candidates(packed: bytes, parameter_count: int) -> bytes:
+    """Return the candidates as in a QueryPlan."""
+    parts = []
+    while packed:
+        decoder = zlib.decompressobj()
+        content = decoder.decompress(packed)
+        if not decoder.eof:
+            raise zlib.error(f"the last {len(packed)} bytes of the candidates are incomplete")
+        parts.append(_unpack_rows(np.frombuffer(content, np.uint8), parameter_count))
+        packed = decoder.unused_data
+    return b"".join(parts)
+
+
+def _pack_rows(candidates: NDArray[np.float32]) -> bytes:
     references = _choose_references(candidates)
     residuals = candidates.view("<u4") - _predict_bits(candidates, references.T)
     residuals[0] = candidates[0].view("<u4")
@@ -28,9 +48,7 @@ def pack_candidates(candidates: NDArray[np.float32]) -> bytes:
     return b"".join(blocks) + encoder.flush()
 
 
-def unpack_candidates(packed: bytes, parameter_count: int) -> bytes:
-    """Return the candidates as in a QueryPlan."""
-    content = np.frombuffer(zlib.decompress(packed), np.uint8)
+def _unpack_rows(content: NDArray[np.uint8], parameter_count: int) -> bytes:
     row_count = len(content) // (_REFERENCE_COUNT + _VALUE_BYTES * parameter_count)
     references, byte_planes = np.split(content, [_REFERENCE_COUNT * row_count])
     bits = byte_planes.reshape(_VALUE_BYTES, -1).T.copy().view("<u4").reshape(row_count, -1)

@@ -17,7 +17,7 @@ from choiceledger.queries.records import JobContext
 
 # These describe the fits in docs/estimation.md. They affect no fit.
 _TYPICAL_SEARCH_ROUND_COUNT = 5
-_TYPICAL_OTHER_ITERATION_COUNT = 5
+_TYPICAL_OTHER_ITERATION_COUNT = 4
 _TYPICAL_MIN_SHARE = 0.3
 # The upper end of the range. Real surveys have caps of up to 6 times the typical clip norm, and a
 # bias bound that exceeds the noise (journal/underfunded-fits.md).

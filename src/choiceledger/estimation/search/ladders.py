@@ -68,28 +68,28 @@ def measure_ladders(
     share: float,
     other_blocks: Sequence[Block] = (),
 ) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
-    """Climb a ladder for each of the parameters at indices, from the null parameters.
+    """Climb a ladder for each of the parameters at indices, from the null parameters, in one query.
 
     Returns:
         For each, the typical standard deviation of its attribute across a trip's alternatives, or
         NaN if noise hides it; the mass of residents with that value; and other_blocks' releases.
     """
     ladder_count = (CANDIDATE_COUNT - 1) // ladder_length
-    shape = math.ceil(len(indices) / ladder_count), ladder_count
-    slots = np.resize(np.arange(len(indices)), shape)
+    iteration_count = math.ceil(len(indices) / ladder_count)
+    slots = np.resize(np.arange(len(indices)), iteration_count * ladder_count)
     lengths = np.power(LADDER_RATIO, np.arange(ladder_length) - ladder_length // 2)
-    # A clip norm of 1 divides a resident's vector among the attributes that the resident has.
-    block = Block("unit_histograms", ladder_count * (ladder_length - 1), 0.7, share / len(slots))
-    plans = [
-        _create_plan(session, indices[row], lengths, (block, *(() if index else other_blocks)))
-        for index, row in enumerate(slots)
-    ]
-    outcomes = yield from session.run_plans(plans)
-    releases = [item["unit_histograms"] for item, _ in outcomes]
-    masses, counts = np.zeros((len(indices), ladder_length - 1)), np.bincount(slots.ravel())
-    np.add.at(masses, slots, [item.layers.reshape(ladder_count, -1) for item in releases])
-    noise = max(item.noise[0] for item in releases) / np.sqrt(counts)
-    return *_locate_peaks(masses / counts[:, None], noise, lengths), outcomes[0][0]
+    # The clip divides a resident's vector among the attributes that the resident has.
+    clip_norm = 0.7 * math.sqrt(iteration_count)
+    block = Block("unit_histograms", len(slots) * (ladder_length - 1), clip_norm, share)
+    # A parameter that has several ladders still has distinct candidates.
+    factors = 1 + np.arange(len(slots)) % ladder_count / CANDIDATE_COUNT
+    plan = _create_plan(session, indices[slots], np.outer(factors, lengths), (block, *other_blocks))
+    releases, _ = yield from session.run_plan(plan)
+    histograms = releases[block.name]
+    masses, counts = np.zeros((len(indices), ladder_length - 1)), np.bincount(slots)
+    np.add.at(masses, slots, histograms.layers.reshape(len(slots), -1))
+    noise = histograms.noise[0] / np.sqrt(counts)
+    return *_locate_peaks(masses / counts[:, None], noise, lengths), releases
 
 
 def measure_hidden_units(
@@ -135,12 +135,12 @@ def _create_plan(
     lengths: FloatArray,
     blocks: tuple[Block, ...],
 ) -> QueryPlan:
+    """lengths has one row for each of indices."""
     parameters = [session.model.parameters[index] for index in indices]
     origin = session.round_parameters(create_null_parameters(session.model))
-    candidates = np.tile(origin, (len(indices), len(lengths), 1))
+    candidates = np.tile(origin, (*lengths.shape, 1))
     for slot, (index, parameter) in enumerate(zip(indices, parameters, strict=True)):
-        # A parameter that has several ladders in one iteration still has distinct candidates.
-        changes, value = lengths * (1 + slot / CANDIDATE_COUNT), origin[index]
+        changes, value = lengths[slot], origin[index]
         if parameter.kind == "mu":
             candidates[slot, :, index] = np.logaddexp(value, np.log(changes))
         else:

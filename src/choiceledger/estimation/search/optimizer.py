@@ -110,7 +110,8 @@ def _create_blocks(
     # A search that takes longer than usual is held back by noise.
     least_share *= 2.0 ** min(max(round_index - _USUAL_ROUND_COUNT, 0), 32)
     clip_norm = 2 * create_score_block(size, 1.0, scales.active_fraction).first_knot
-    noise = TUNING.move_noise_ratio * min(distance, 1) + session.context.resident_count**-0.5
+    least_noise = 10 * session.precision.noise_ratio / math.sqrt(session.context.resident_count)
+    noise = TUNING.move_noise_ratio * min(distance, 1) + least_noise
     score_share = session.compute_share(clip_norm, noise)
     hessian_share = compute_hessian_share(session, size, basis.hessian_norm)
     if distance < TUNING.search_tolerance:

@@ -166,13 +166,13 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         tuple(np.flatnonzero(is_stddev).tolist()),
         tuple(own_variances[is_stddev].tolist()),
     )
-    start_stddevs = TUNING.start_utility / np.where(is_lognormal, 1, stddevs)
+    length_ratio = min(TUNING.skewed_trip_count * active_fraction / trip_count, 1)
+    start_sizes = TUNING.start_utility * length_ratio**TUNING.long_diary_power / stddevs
+    start_stddevs = np.where(is_lognormal, TUNING.start_utility, start_sizes)
     # The fewer the trips, the more skewed the scores of a small sigma, which clipping biases.
     factor = np.clip(TUNING.skewed_trip_count * active_fraction / trip_count, 1, _MAX_START_FACTOR)
     factor = np.where(is_lognormal, factor, 1)
-    start = np.select(
-        [is_stddev, is_lognormal], [factor * start_stddevs, np.log(TUNING.start_utility / stddevs)]
-    )
+    start = np.select([is_stddev, is_lognormal], [factor * start_stddevs, np.log(start_sizes)])
     default_start = start.copy()
     for index, item in enumerate(model.parameters):
         value = task.start_values.get(item.name, item.value if item.has_start else start[index])
