@@ -1,4 +1,4 @@
-"""The machine code of each `Opcode`, as operations on one LLVM vector of 64 float64 lanes.
+"""The machine code of each `Opcode`, as operations on one LLVM vector of float64 lanes.
 
 LLVM splits that vector into those of the host. No operation turns it into a number, and `exp` and
 `log` are polynomials, so no value can change a branch, an address or the time.
@@ -15,12 +15,14 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.polynomial import Chebyshev, Polynomial
 
+from choiceledger.likelihood.kernel.simd import HAS_AVX512
 from choiceledger.model.families.graph import Opcode
 from choiceledger.model.formulas import Array
 
-LANE_COUNT = 64
+# A value is 8 of the processor's vectors. More would not stay in the 16 registers of AVX2.
+LANE_COUNT = 64 if HAS_AVX512 else 32
 # This many adjacent lanes always work on one trip.
-GROUP_SIZE = 8
+GROUP_SIZE = LANE_COUNT // 8
 
 _FLOATS = ir.VectorType(ir.DoubleType(), LANE_COUNT)
 _INTEGERS = ir.VectorType(ir.IntType(64), LANE_COUNT)

@@ -1,6 +1,7 @@
-"""Runs a `Program` on 64 lanes of float64. It is compiled once, whatever the model.
+"""Runs a `Program` on 64 lanes of float64, or 32 without AVX-512.
 
-The lanes hold 64 *columns* (candidates, draws or both) of one trip. Fewer columns leave room for up
+It is compiled once, whatever the model.
+The lanes hold *columns* (candidates, draws or both) of one trip. Fewer columns leave room for up
 to 8 trips side by side, whose results are then added.
 """
 

@@ -19,10 +19,10 @@ from choiceledger.likelihood.kernel.arrays import (
 from choiceledger.likelihood.kernel.differences import compute_differences
 from choiceledger.likelihood.kernel.expansion import expand_log_likelihood
 from choiceledger.likelihood.kernel.laplace import find_mode
-from choiceledger.likelihood.kernel.logits import compute_probabilities
 from choiceledger.likelihood.kernel.packs import (
     Pack,
     TripTable,
+    add_log_likelihoods,
     compute_log_odds,
     load_pack,
     load_resident_values,
@@ -161,15 +161,15 @@ def _evaluate_pack(
 ) -> None:
     pack = load_pack(table, arena, rows, batch.effort.group_sizes[indexes[0]])
     counts = load_resident_values(pack, batch.counts, indexes)
-    attributes = compute_log_odds(pack, table.random_terms, 0.0)
     log_likelihoods = allocate_array(arena, (len(batch.candidates.locations),), 1)
     probe_results = allocate_array(arena, (batch.probe_results.shape[1],), 1)
     if batch.effort.draw_counts[indexes[0]]:
+        attributes = compute_log_odds(pack, table.random_terms, 0.0)
         _integrate_pack(
             pack, batch, indexes, attributes, counts[1:], log_likelihoods, probe_results
         )
     else:
-        _evaluate_fixed_coefficients(pack, batch, attributes, log_likelihoods, probe_results)
+        _evaluate_fixed_coefficients(pack, batch, log_likelihoods, probe_results)
     _clear_invalid_lanes(counts[0], log_likelihoods, probe_results)
     store_resident_values(pack, log_likelihoods, batch.log_likelihoods, indexes)
     store_resident_values(pack, probe_results, batch.probe_results, indexes)
@@ -183,27 +183,24 @@ def _copy_vectors(source: Array, target: Array) -> None:
 
 @compile_function
 def _evaluate_fixed_coefficients(
-    pack: Pack, batch: Batch, attributes: Array, log_likelihoods: Array, probe_results: Array
+    pack: Pack, batch: Batch, log_likelihoods: Array, probe_results: Array
 ) -> None:
+    add_log_likelihoods(pack, batch.candidates.medians, log_likelihoods)
+    for candidate in range(len(log_likelihoods)):
+        log_likelihoods[candidate] = sum_lane_groups(log_likelihoods[candidate], pack.group_size)
+    if not len(probe_results):
+        return
     arena, random_count = pack.arena, len(pack.table.exponential_signs)
     arrays, weights = allocate_array(arena, (3, 1, random_count), 1), allocate_array(arena, (1,), 1)
     point, weights[0] = Points(arrays[0], arrays[1], arrays[2]), 1
-    zeros = allocate_array(arena, (len(batch.probes.loadings) + 1, random_count), 1)
-    probabilities = allocate_array(arena, (1, len(attributes[0, 0]) + 1), TILE_SIZE)
-    cursor = arena.cursor[0]
-    for candidate in range(len(log_likelihoods)):
-        arena.cursor[0] = cursor
-        posterior = create_posterior(pack, attributes, batch.candidates, candidate)
-        compute_coefficients(posterior, point)
-        for block in range(len(attributes)):
-            log_odds, sums = posterior.log_odds[block, 0], log_likelihoods[candidate:]
-            compute_probabilities(attributes[block], log_odds, point.offsets, probabilities, sums)
-        log_likelihoods[candidate] = sum_lane_groups(log_likelihoods[candidate], pack.group_size)
-        if len(probe_results) and not candidate:
-            differences = compute_differences(
-                pack, posterior, batch.probes, point, weights, zeros[0], zeros[0], zeros
-            )
-            _copy_vectors(differences, probe_results)
+    zeros = allocate_array(arena, (len(batch.probes.loadings), random_count), 1)
+    attributes = compute_log_odds(pack, pack.table.random_terms, 0.0)
+    posterior = create_posterior(pack, attributes, batch.candidates, np.int64(0))
+    compute_coefficients(posterior, point)
+    differences = compute_differences(
+        pack, posterior, batch.probes, point, weights, zeros[0], zeros[0], zeros
+    )
+    _copy_vectors(differences, probe_results)
 
 
 @compile_function

@@ -19,6 +19,7 @@ from choiceledger.likelihood.kernel.arrays import (
 )
 from choiceledger.likelihood.kernel.logits import sum_log_odds
 from choiceledger.likelihood.kernel.packs import (
+    UNAVAILABLE_LOG_ODDS,
     Pack,
     Utilities,
     add_random_terms,
@@ -36,7 +37,6 @@ from choiceledger.likelihood.kernel.pairs import (
 from choiceledger.likelihood.kernel.posterior import (
     MAX_EXPONENT,
     MAX_OFFSET,
-    UNAVAILABLE_LOG_ODDS,
     Points,
     Posterior,
 )

@@ -26,14 +26,21 @@ from choiceledger.likelihood.kernel.simd import (
     LANE_COUNT,
     TILE_SIZE,
     Tile,
+    add_vectors,
     compile_function,
+    exp,
     fill_tile,
     inline_function,
+    log,
+    maximum,
     multiply_outer,
+    multiply_vectors,
     select_greater,
 )
 from choiceledger.model.data.design import Design, Terms
 from choiceledger.model.data.interruptions import iterate_trip_chunks
+
+UNAVAILABLE_LOG_ODDS = -1e37
 
 
 class Utilities(NamedTuple):
@@ -223,6 +230,32 @@ def compute_log_odds(pack: Pack, utilities: Utilities, unavailable: float) -> Ar
                 rival = select_greater(choices, s, values[s], values[s + 1]) - chosen
                 log_odds[block, row, s] = select_greater(available[s], 0, rival, unavailable)
     return log_odds
+
+
+@compile_function
+def add_log_likelihoods(pack: Pack, utilities: Utilities, sums: Array) -> None:
+    """Add each lane's log-likelihood under each row of utilities to sums.
+
+    A block serves all rows while it is in the first-level cache, and no probability is stored.
+    """
+    rival_count = utilities.term_ranges.shape[1] - 1
+    values = allocate_uninitialized(pack.arena, (rival_count + 1,), TILE_SIZE)
+    for block in range(len(pack.columns)):
+        columns = pack.columns[block]
+        available, choices = columns[len(columns) - rival_count - 1 :], get_choices(columns)
+        for row in range(len(sums)):
+            chosen = peak = fill_tile(0, TILE_SIZE)
+            for j in range(rival_count + 1):
+                utility = values[j] = sum_terms(pack, block, utilities, row, j)
+                chosen = select_greater(j, choices, chosen, utility)
+            for s in range(rival_count):
+                rival = select_greater(choices, s, values[s], values[s + 1]) - chosen
+                rival = values[s] = select_greater(available[s], 0, rival, UNAVAILABLE_LOG_ODDS)
+                peak = maximum(peak, rival)
+            total = exp(0 - peak)
+            for s in range(rival_count):
+                total += exp(values[s] - peak)
+            sums[row] -= add_vectors(peak) + log(multiply_vectors(total))
 
 
 @inline_function

@@ -11,6 +11,7 @@ from choiceledger.likelihood.kernel.arrays import (
     allocate_uninitialized,
 )
 from choiceledger.likelihood.kernel.packs import (
+    UNAVAILABLE_LOG_ODDS,
     Pack,
     Utilities,
     build_utilities,
@@ -33,7 +34,6 @@ from choiceledger.model.data.design import Terms
 MAX_EXPONENT = 30.0
 # Other diaries' lengths determine the padding, so it must add exactly 0, never 0 * infinity.
 MAX_OFFSET = 1e38
-UNAVAILABLE_LOG_ODDS = -1e37
 
 
 class Candidates(NamedTuple):
@@ -42,6 +42,7 @@ class Candidates(NamedTuple):
     utilities: Utilities  # With normal coefficients at their means, and lognormal ones at 0.
     locations: NDArray[np.float32]  # By random coefficient: mu if lognormal, and 0 if normal.
     standard_deviations: NDArray[np.float32]  # By random coefficient; not negative.
+    medians: Utilities  # With every coefficient at z = 0. Valid only if none varies.
 
 
 def build_candidates(terms: Terms, parameters: NDArray[np.floating]) -> Candidates:
@@ -49,8 +50,13 @@ def build_candidates(terms: Terms, parameters: NDArray[np.floating]) -> Candidat
     exponents = locations[:, : terms.random_count] * np.abs(terms.exponential_signs)
     locations[:, : terms.random_count] -= exponents
     # The likelihood is even in each standard deviation.
-    fields = map(convert_to_float32, (exponents, np.abs(deviations)))
-    return Candidates(build_utilities(terms, locations), *fields)
+    fields = convert_to_float32(exponents), convert_to_float32(np.abs(deviations))
+    utilities = medians = build_utilities(terms, locations)
+    if terms.exponential_signs.any() and not deviations.any():
+        values = terms.exponential_signs * np.exp(np.minimum(exponents, MAX_EXPONENT))
+        locations[:, : terms.random_count] += values
+        medians = build_utilities(terms, locations)
+    return Candidates(utilities, *fields, medians)
 
 
 class Posterior(NamedTuple):

@@ -19,6 +19,7 @@ from choiceledger.model.data.design import Terms
 from choiceledger.model.expressions import Number
 
 _MIN_PAIRED_PROBE_COUNT = 20
+_KEY_TOLERANCE = 1e-6
 _FLOAT64_ROUNDING, _FLOAT32_ROUNDING = 2.0**-49, 2.0**-21
 # Over the two axes' changes of a standard deviation. Its square bounds a pair's relative error.
 _MAX_RELATIVE_REMAINDER = 0.1
@@ -66,6 +67,8 @@ def build_probes(
     indexes, pairs = np.empty(0, np.int64), np.empty((0, 2), np.int64)
     if allows_pairs and len(differences) >= _MIN_PAIRED_PROBE_COUNT:
         indexes, pairs = _find_pairs(differences, changes, locations[0], deviations[0])
+    # Directions serve derivatives, which probes need only for their draws.
+    has_directions = not allows_pairs or deviations.any()
     remainders = changes[indexes] - changes[pairs[:, 0]] - changes[pairs[:, 1]]
     reserved_count, is_pair = random_count * bool(len(pairs)), np.zeros(len(changes), np.bool)
     is_pair[indexes] = True
@@ -80,7 +83,7 @@ def build_probes(
     # directions. Any other location's change cancels against the motion of the draws.
     latents = differences[:, : terms.random_count] * ~find_normal_constants(terms)
     differences[:, : terms.random_count] -= latents
-    loadings, directions, group_starts = _factorize_differences(terms, differences)
+    loadings, directions, group_starts = _factorize_differences(terms, differences * has_directions)
     units = np.eye(2 * terms.random_count)
     fields = (
         np.vstack([latents, units[:, random_count:], pair_latents]),
@@ -116,27 +119,38 @@ def _find_pairs(
     magnitudes = np.abs(differences[:count]).max(axis=0)
     # Incommensurable weights give different steps different keys.
     weights = np.sin(1 + np.arange(len(magnitudes))) / np.where(magnitudes > 0, magnitudes, np.inf)
-    keys, axes = differences @ weights, np.transpose(np.tril_indices(count))
+    keys, axes = differences @ weights, _list_axis_pairs(count)
     sums = keys[axes[:, 0]] + keys[axes[:, 1]]
     order = np.argsort(sums)
     borders = (sums[order[1:]] + sums[order[:-1]]) / 2
     pairs = axes[order[np.searchsorted(borders, keys[count:])]]
     first, second = pairs.T
+    # The products of all axes cost about as much as count probes. Most queries end here.
+    if (
+        np.count_nonzero(np.abs(keys[count:] - keys[first] - keys[second]) < _KEY_TOLERANCE)
+        <= count
+    ):
+        return first[:0], pairs[:0]
     errors = np.abs(differences[count:] - differences[first] - differences[second])
     is_sum = (errors <= _FLOAT64_ROUNDING * (np.abs(locations) + magnitudes)).all(axis=1)
     limits = _MAX_RELATIVE_REMAINDER * (np.abs(changes[first]) + np.abs(changes[second]))
     limits += _FLOAT32_ROUNDING * np.abs(deviations)
     is_sum &= (np.abs(changes[count:] - changes[first] - changes[second]) <= limits).all(axis=1)
-    # The products of all axes cost about as much as that many probes.
     is_sum &= np.count_nonzero(is_sum) > count
     return count + np.flatnonzero(is_sum), pairs[is_sum]
+
+
+@functools.lru_cache(maxsize=4)
+def _list_axis_pairs(axis_count: int) -> NDArray[np.int64]:
+    return np.column_stack(np.tril_indices(axis_count))
 
 
 def _factorize_differences(
     terms: Terms, differences: NDArray[np.float64]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.int64]]:
     """Return loadings, directions and group_starts for differences (M, coefficient_count)."""
-    is_changed = differences.any(axis=0)
+    if not (is_changed := differences.any(axis=0)).any():
+        return differences[:, :0], differences[:0], np.zeros(terms.alternative_count + 1, np.int64)
     is_shared = np.bincount(terms.coefficients, minlength=terms.coefficient_count) > 1
     shared = _factorize_qr(differences[:, is_changed & is_shared])[0]
     loadings, directions = [shared], [shared.T @ differences]

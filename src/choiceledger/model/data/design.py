@@ -7,7 +7,7 @@ the diaries' lengths: an unusable trip is kept, with no effect on the likelihood
 
 from collections import Counter
 from dataclasses import dataclass, replace
-from functools import lru_cache, reduce
+from functools import cached_property, lru_cache, reduce
 
 import numpy as np
 from numpy.typing import NDArray
@@ -63,7 +63,7 @@ class Terms:
     def coefficient_count(self) -> int:
         return len(self.value_indexes) - self.random_count
 
-    @property
+    @cached_property
     def parameter_positions(self) -> NDArray[np.int64]:
         """For each free parameter, its index among the locations and standard deviations."""
         return np.argsort(self.value_indexes)[: -len(self.constants)]
@@ -82,10 +82,10 @@ class Terms:
         self, parameters: NDArray[np.floating]
     ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return locations (..., coefficient_count), standard deviations (..., random_count)."""
-        constants = np.broadcast_to(self.constants, (*parameters.shape[:-1], len(self.constants)))
-        values = np.concatenate([parameters, constants], axis=-1).astype(np.float64)[
-            ..., self.value_indexes
-        ]
+        values = np.empty((*parameters.shape[:-1], parameters.shape[-1] + len(self.constants)))
+        values[..., : -len(self.constants)] = parameters
+        values[..., -len(self.constants) :] = self.constants
+        values = values.take(self.value_indexes, axis=-1)
         return values[..., : self.coefficient_count], values[..., self.coefficient_count :]
 
 
