@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
 from choiceledger.base.transactions import defer_update
-from choiceledger.likelihood.interface import LogLikelihoods
+from choiceledger.likelihood.interface import MAX_SINGLE_DRAW_COUNT, LogLikelihoods
 from choiceledger.likelihood.kernel.batches import Batch, SamplingPlan, evaluate_batch
 from choiceledger.likelihood.kernel.packs import build_trip_table, convert_to_float32
 from choiceledger.likelihood.kernel.posterior import Candidates, build_candidates
@@ -264,6 +264,7 @@ class LikelihoodEvaluator:
             # Probes take most of the time, and the control variates gain from all the added draws.
             growth = np.sqrt(factor * self._draw_factors[rows] / _MAX_FACTOR_WITHOUT_GROWTH)
             counts[1] = _round_up_to_power_of_2(np.maximum(hessian_draw_count * growth, 1))
+            counts[1, counts[0] <= MAX_SINGLE_DRAW_COUNT] = 1
         max_draw_count = MAX_DRAW_COUNT if random_count else 1
         draw_counts = np.minimum(counts[0], max_draw_count if draw_count else 0)
         iteration_counts = count_newton_iterations(draw_counts) * (random_count > 0)

@@ -21,7 +21,11 @@ from choiceledger.likelihood.generic.proposals import (
     create_layout,
     find_proposals,
 )
-from choiceledger.likelihood.interface import UNDEFINED_LOG_LIKELIHOOD, LogLikelihoods
+from choiceledger.likelihood.interface import (
+    MAX_SINGLE_DRAW_COUNT,
+    UNDEFINED_LOG_LIKELIHOOD,
+    LogLikelihoods,
+)
 from choiceledger.likelihood.mode_cache import ModeCache
 from choiceledger.model.data.design import build_design
 from choiceledger.model.data.diaries import Diaries
@@ -101,7 +105,7 @@ class GenericLikelihood:
         anchors = [anchor for anchor, _ in groups]
         proposals = self._find_proposals(anchors, rows)
         efforts = self._count_draws(anchors[0], rows, draw_count)
-        efforts[:, 1] = 2 * efforts[:, 1] if needs_second_order else 1
+        efforts[:, 1] = efforts[:, 1] if needs_second_order else 1
         uniforms = self._generator.random((len(rows), 2 + self._retained_shifts.shape[1]))
         shifts = np.stack([self._retained_shifts[rows], uniforms[:, 2:]], axis=1)
         values = np.empty((len(rows), sum(len(indexes) for _, indexes in groups)))
@@ -140,13 +144,14 @@ class GenericLikelihood:
     def _count_draws(
         self, anchor: Anchor, rows: NDArray[np.int64], draw_count: int
     ) -> NDArray[np.int64]:
-        """Return shape (row_count, 2): the numbers of draws and of pairs in the subsample."""
+        """Return shape (row_count, 2): the number of draws, and of those in the subsample."""
         # A wide lognormal distribution bends posteriors, so the draws grow with the variances.
         width = np.fmin(np.fmax(anchor.sigmas @ anchor.sigmas, 1), _MAX_WIDTH_FACTOR)
         factors = width * self._draw_factors[rows]
         draw_counts = np.clip(draw_count * factors, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT)
         pair_counts = np.maximum(draw_count / _DRAWS_PER_PAIR * np.sqrt(factors), 1)
-        counts: NDArray[np.int64] = 2 ** np.log2([1.5 * draw_counts, pair_counts]).astype(np.int64)
+        sizes = np.where(draw_count * factors > MAX_SINGLE_DRAW_COUNT, 2 * pair_counts, 1)
+        counts: NDArray[np.int64] = 2 ** np.log2([1.5 * draw_counts, sizes]).astype(np.int64)
         return counts.T
 
 

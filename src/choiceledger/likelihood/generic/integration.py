@@ -36,7 +36,7 @@ class Anchor(NamedTuple):
 
 
 class SamplingPlan(NamedTuple):
-    """draw_count is a multiple of 8 B. A subsample_size of 1 suits first differences only."""
+    """draw_count is a multiple of 8 B. A subsample_size of 1 makes second differences noisier."""
 
     draw_count: int
     subsample_size: int
