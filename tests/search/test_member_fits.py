@@ -20,15 +20,15 @@ def fit_oracles(catalog, members):
     return [fit_logit(catalog.select_variant(member.options)) for member, _ in members]
 
 
-def assert_members_match_pooled_fits(members, trips):
-    """Estimates within a third of a standard error, and standard errors within 15%."""
+def assert_members_match_pooled_fits(members, trips, error_tolerance=0.15):
+    """Estimates within a third of a standard error, and standard errors of the same size."""
     diaries, log_likelihoods = convert_to_diaries(trips), []
     for member, result in members:
         pooled = fit_pooled(parse_model(member.model_text), diaries, thread_count=1)
         errors = np.sqrt(np.diag(pooled.covariance))
         assert result.estimate.converged, result.estimate.warnings
         assert (result.values - pooled.estimates) / errors == pytest.approx(0 * errors, abs=1 / 3)
-        assert result.estimate.standard_errors == pytest.approx(errors, rel=0.15)
+        assert result.estimate.standard_errors == pytest.approx(errors, rel=error_tolerance)
         log_likelihoods.append(pooled.log_likelihood)
     differences = [result.rank.difference for _, result in members]
     assert differences == pytest.approx(log_likelihoods - np.max(log_likelihoods), abs=5)
@@ -193,3 +193,12 @@ def test_differences_of_distant_models_cover_at_a_small_budget():
             error = np.frombuffer(rank.difference_errors, "<f4")[0]
             flags.append(abs(rank.difference - (total - ranks[0][1])) <= 1.96 * error)
     assert len(flags) > 40 and np.mean(flags) > 0.85
+
+
+def test_models_with_nonlinear_terms_are_fitted_one_by_one():
+    trips = generate_trips(1000)
+    text = OPTIONAL_TEXT.replace("[parameters]", "[parameters]\npower = {}")
+    text = text.replace("b_time_bus * (time_bus)", "b_time_bus * boxcox(1 + time_bus, power)")
+    _, members = run_search({"a": text, "b": MODEL_TEXT}, trips, offline_fraction=0)
+    # A private fit's standard errors allow for the skew of a nonlinear term.
+    assert_members_match_pooled_fits(members, trips, error_tolerance=0.6)

@@ -23,6 +23,8 @@ if TYPE_CHECKING:
 
 # Paths of model files or catalogs, whose stems name them, or their paths or texts by name.
 SearchSources = ModelSource | Iterable[ModelSource] | Mapping[str, ModelSource]
+# One query of a search may take as long as several fits.
+_SEARCH_TIMEOUT_SECONDS = 3600.0
 
 
 class Client(AnalysisClient):
@@ -118,6 +120,7 @@ class Client(AnalysisClient):
 
     def submit_search(self, models: SearchSources, **options: Unpack[JobOptions]) -> api.JobStatus:
         """Start a search and return at once."""
+        options.setdefault("query_timeout_seconds", _SEARCH_TIMEOUT_SECONDS)
         return self.submit_task(tasks.SearchRequest(_read_search_files(models)), **options)
 
     def get_search(self, job_id: str) -> "SearchResult":
