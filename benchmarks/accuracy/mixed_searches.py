@@ -31,6 +31,7 @@ from choiceledger.tasks.resident_vectors import warm_up
 from choiceledger.tasks.search.catalog import expand_files
 from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.results import decode_results
+from choiceledger.tasks.search.variant import create_variant_task
 
 OPTIONAL_NAMES = (
     *("b_congestion", "b_transfers", "b_hill_bike", "b_hill_walk"),
@@ -77,6 +78,17 @@ def main(variant_count, diary_count, resident_count, precision, epsilon, checked
     fit, fit_rho, fit_seconds = measure_job(
         FitTask(spec.model_text, precision=precision), diaries, rows, epsilon, seed
     )
+    for name in OPTIONAL_NAMES[::2]:
+        text = spec.model_text.replace(f"{name} = {{}}", f"{name} = {{ fixed = 0 }}")
+        start_values = dict(zip(fit.parameter_names, fit.parameters.tolist(), strict=True))
+        task = FitTask(text, start_values=start_values, precision=precision)
+        task = create_variant_task(task, spec.model_text, fit.estimate)
+        job, rho, seconds = measure_job(task, diaries, rows, epsilon, seed)
+        click.echo(
+            f"without {name}, from that fit: {rho / fit_rho:.2f} of its rho, "
+            f"{seconds / fit_seconds:.2f} of its time, "
+            f"precision {job.estimate.statistics['precision'][0]:.2f}"
+        )
     variants = expand_files({"metro": create_catalog_text()})
     indices = np.random.default_rng(seed).permutation(len(variants))[:variant_count]
     task = SearchTask(

@@ -72,3 +72,14 @@ def test_other_models_and_higher_precisions_are_no_variants():
         base.estimate, warnings=("about 9% of the trips were left out",)
     )
     assert not can_fit_variant(FitTask(dry_text, precision=1.5), text, partial)
+
+
+def test_far_more_precise_base_does_not_raise_the_cost():
+    trips, text, cold = fit_base()
+    base = run_job(FitTask(text), convert_to_diaries(trips), 40.0, 0)
+    variant = create_catalog(trips).select_variant(DEFAULT_CHOICES | {"rain": "without"})
+    start_values = dict(zip(base.parameter_names, base.parameters.tolist(), strict=True))
+    task = FitTask(variant.format_model(), start_values=start_values, precision=1.5)
+    task = create_variant_task(task, text, base.estimate)
+    job = run_job(task, convert_to_diaries(trips), CAP_EPSILON, 1)
+    assert job.estimate.converged and job.spent_share < cold.spent_share / 3

@@ -34,8 +34,10 @@ def describe_status(job: JobStatus) -> str:
     if job.state != "finished":
         reason = f" ({job.reason})" if job.reason else ""
         return f"{job.state.upper()}{reason}: the numbers below are not a result"
-    if job.models and not job.converged:
-        return "finished, WITH WARNINGS: use only the models that converged"
+    if job.models and job.warnings:
+        return "finished, WITH WARNINGS" + ": use only the models that converged" * (
+            not job.converged
+        )
     if job.kind != "fit":
         return "finished" if job.converged else "UNRELIABLE: do not use these numbers"
     status = describe_convergence(job)

@@ -58,7 +58,7 @@ class Fit(TaskHandler):
 
     def forecast_cost(self, context: JobContext) -> int:
         if self._task.base_model_text:
-            return forecast_variant_cost(self._task)
+            return forecast_variant_cost(self._task, context)
         return forecast_cost(self._task, context)
 
     def create_vector_source(

@@ -43,7 +43,10 @@ _MAX_EXTRAPOLATION_RATIO = 4
 _MAX_HIDDEN_SHARE = 0.04
 # A member's median parameter is not its base's, so its precision varies around the base's.
 _PRECISION_TOLERANCE = 1.1
-_IMPRECISE = "precision {:g} not reached: the standard errors are {:.2g} times the non-private ones"
+_IMPRECISE = (
+    "precision {:g} not reached: the standard errors are {:.2g} times the non-private ones (raise "
+    "the cap with --epsilon, or fit this model on its own)"
+)
 _TOO_DISTANT = "not converged: {} (this model is far from its base; fit it on its own)"
 _APPROXIMATE = (
     "far from its base model, so its standard errors are widened (raise epsilon, or fit it on its "

@@ -233,9 +233,15 @@ class SearchPlanner(ProcedurePlanner):
         failed_count = sum(not result.estimate.converged for result in results)
         if failed_count:
             warnings += (f"{failed_count} of {len(results)} models did not converge",)
+        is_converged, precision = not warnings, self._task.precision
+        is_imprecise = [any("not reached" in x for x in y.estimate.warnings) for y in results]
+        if precision and any(is_imprecise):
+            warnings += (
+                f"{sum(is_imprecise)} of {len(results)} models missed the precision {precision:g}",
+            )
         return Estimate(
             1.0,
-            not warnings,
+            is_converged,
             warnings=warnings,
             members=msgspec.msgpack.encode(results),
             estimand=_ESTIMAND,

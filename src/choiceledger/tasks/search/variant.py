@@ -8,6 +8,7 @@ import math
 import msgspec
 import numpy as np
 
+from choiceledger.estimation.budget.forecast import forecast_cost
 from choiceledger.estimation.inference import diagnostics
 from choiceledger.estimation.inference.estimate import infer_optimum
 from choiceledger.estimation.reuse import decode_record
@@ -29,7 +30,9 @@ from choiceledger.tasks.search.unions import find_embedding
 _PRECISION_TOLERANCE = 1.04
 # Of the base's variance, the least that the differences may add.
 _ADDED_VARIANCE = 0.1
-# Of the base's cost.
+# An ordinary fit's typical cost on a real survey, over its forecast first budget.
+_COLD_COST_RATIO = 4
+# Of an ordinary fit's cost.
 _TYPICAL_COST = 1 / 20
 
 
@@ -56,9 +59,15 @@ def create_variant_task(task: FitTask, base_text: str, base: Estimate) -> FitTas
     )
 
 
-def forecast_variant_cost(task: FitTask) -> int:
-    record = decode_record(task.base_record)
-    return math.ceil(_TYPICAL_COST * record.spent_units) if record else 1
+def forecast_variant_cost(task: FitTask, context: JobContext) -> int:
+    """A base that is more precise than task asks for does not raise the cost."""
+    record, cold_units = decode_record(task.base_record), forecast_cost(_remove_base(task), context)
+    units = min(record.spent_units if record else 0, _COLD_COST_RATIO * cold_units)
+    return max(math.ceil(_TYPICAL_COST * units), 1)
+
+
+def _remove_base(task: FitTask) -> FitTask:
+    return msgspec.structs.replace(task, base_record=b"", base_model_text="", base_estimate=None)
 
 
 class VariantPlanner(ProcedurePlanner):
@@ -88,23 +97,19 @@ class VariantPlanner(ProcedurePlanner):
     def _run_fit(self) -> Procedure[None]:
         session, search, base = self._session, self._search, self._search.base
         target_variance = choose_target_variance(base, self._task.precision, _ADDED_VARIANCE)
-        # Differences that cost more than the base did are no better than an ordinary fit.
-        rho_units = min(session.remaining_units / 2, self._base_units)
-        yield from fit_members(
-            session, [search], target_variance, _TYPICAL_COST * self._base_units, rho_units
-        )
+        min_cost = forecast_variant_cost(self._task, session.context)
+        # Differences that cost more than an ordinary fit are no better than one.
+        rho_units = min(session.remaining_units / 2, min_cost / _TYPICAL_COST)
+        yield from fit_members(session, [search], target_variance, min_cost, rho_units)
         if search.is_distant or not search.is_converged:
-            task = msgspec.structs.replace(
-                self._task, base_record=b"", base_model_text="", base_estimate=None
-            )
-            subspace = Subspace(0, search.embedding)
+            task, subspace = _remove_base(self._task), Subspace(0, search.embedding)
             point, _ = yield from session.run_fit(task, subspace, session.remaining_units)
             self._estimate = point.estimate
             return
         point = search.create_point(
             self._root, session.context.resident_count, self._task.precision
         )
-        rho_units = MAX_RANKING_COST * max(session.spent_units, _TYPICAL_COST * self._base_units)
+        rho_units = MAX_RANKING_COST * max(session.spent_units, min_cost)
         [estimate], _ = yield from rank_members(session, [point], rho_units)
         statistics = estimate.statistics | {"reused_rho": (self._base_units * RHO_UNIT, 0.0)}
         self._estimate = msgspec.structs.replace(estimate, statistics=statistics)
