@@ -14,6 +14,7 @@ from choiceledger.consensus.state import ReplicaState
 from choiceledger.ledger.cohorts import compute_session_digest
 from choiceledger.ledger.entries import CohortSealed, decode_entry
 from choiceledger.ledger.jobs import query_table
+from choiceledger.ledger.jobs.accounts import Accounts
 from choiceledger.ledger.jobs.query_table import QueryTable
 from choiceledger.ledger.jobs.records import Job, JobState, Query, Seal
 from choiceledger.ledger.residents import funding
@@ -174,12 +175,10 @@ def seal_during_outage(patch: MonkeyPatch) -> None:
 
 
 def count_unreachable_residents_as_offline(patch: MonkeyPatch) -> None:
-    classify_absences = query_table.classify_absences
-
-    def assume_answers(is_absent, resident_nodes, _has_answered, is_late):
-        return classify_absences(is_absent, resident_nodes, ~is_late, is_late)
-
-    patch.setattr(query_table, "classify_absences", assume_answers)
+    classify_nodes = query_table.classify_nodes
+    patch.setattr(
+        query_table, "classify_nodes", lambda _, is_late: classify_nodes(~is_late, is_late)
+    )
 
 
 def charge_partly_funded_resident(patch: MonkeyPatch) -> None:
@@ -191,7 +190,7 @@ def charge_partly_funded_resident(patch: MonkeyPatch) -> None:
             rules = dataclasses.replace(job.rules, funds_whole_job=False)
             job_patch.setattr(Job, "rules", rules)
             consenting, funded = reserve_allowances(self, job, *arguments)
-        funded[list(job.refused)] = False
+        funded = funded & ~job.accounts.is_refused
         return consenting, funded
 
     patch.setattr(funding.Funding, "reserve_allowances", reserve_partly)
@@ -218,7 +217,7 @@ def answer_from_the_newest_store(patch: MonkeyPatch) -> None:
 
 
 def omit_minimum_charge(patch: MonkeyPatch) -> None:
-    patch.setattr(funding, "_compute_charge", lambda _job, rho_units, *_: rho_units)
+    patch.setattr(Accounts, "minimum_charge", property(lambda _: 0, lambda *_: None))
 
 
 def displace_job_that_has_spent(patch: MonkeyPatch) -> None:

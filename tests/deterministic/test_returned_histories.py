@@ -122,10 +122,10 @@ def test_late_node_returns_before_it_answers_a_running_job(system):
     job = submit_job(system, step_count=60)
     system.wait_until(lambda: job.steps, "step")
     node.start()
-    system.wait_until(lambda: job.charged[other_row], "charge on the late node")
-    assert not job.charged[row]
+    system.wait_until(lambda: job.accounts.find_outcome(other_row)[0], "charge on the late node")
+    assert not job.accounts.find_outcome(row)[0]
     spent = system.promises.reference.consent["spent"]
-    assert spent[other_row] == charges[other_row] + job.charged[other_row]
+    assert spent[other_row] == charges[other_row] + job.accounts.find_outcome(other_row)[0]
 
 
 def test_second_vouch_for_the_same_backup_keeps_both_lost_logs(system):

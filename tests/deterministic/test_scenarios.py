@@ -61,7 +61,7 @@ def wait_for_seal_without_shares(system: System, job: Job):
 
 
 def get_row(system: System, resident_id: str) -> int:
-    return system.promises.reference.consent.resident_ids.index(resident_id)
+    return list(system.promises.reference.consent.resident_ids).index(resident_id)
 
 
 def test_reenrolment_after_a_lost_disk_keeps_rows_revocations_and_spending(system):

@@ -19,6 +19,7 @@ def create_call(query, job_count=2000, resident_index=0):
     service, key = mock.Mock(), SigningKey(bytes(32))
     service.state.jobs.summaries = range(job_count)
     service.state.consent.find_resident.return_value = resident_index
+    service.state.consent.is_replaced.return_value = False
     message = msgspec.json.encode(RecordRequest(0))
     body = SignedRequest(bytes(key.verify_key), message, key.sign(message).signature)
     return Call(service, mock.Mock(query=query), None, msgspec.json.encode(body))

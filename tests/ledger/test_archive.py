@@ -131,16 +131,16 @@ def test_every_public_attribute_of_the_state_is_stored_or_derived(ledger):
         }
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_stored_caches_of_earlier_format_versions_are_ignored(tmp_path, version):
     """The operator rebuilds them from its log."""
     shutil.unpack_archive(Path(__file__).with_name(f"caches-{version}.zip"), tmp_path)
     assert CacheFiles(tmp_path).load_state() is None
 
 
-def test_stored_caches_of_format_version_4_load_and_continue(ledger, tmp_path):
+def test_stored_caches_of_format_version_5_load_and_continue(ledger, tmp_path):
     """They hold the fixture's state with a sealed query. Replace them only with a new version."""
-    shutil.unpack_archive(Path(__file__).with_name("caches-4.zip"), tmp_path / "stored")
+    shutil.unpack_archive(Path(__file__).with_name("caches-5.zip"), tmp_path / "stored")
     ledger.state = CacheFiles(tmp_path / "stored").load_state()
     ledger.commit_entry(ledger.create_step("second"))
     ledger.run_step("second", progress=1.0)

@@ -10,15 +10,12 @@ from pyroaring import BitMap
 
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 
+# The temporary arrays of one block stay in the CPU cache.
+_HASH_BLOCK_SIZE = 2**14
+
 
 def create_bitmap(indices: NDArray[Any]) -> BitMap:
     return BitMap(array("I", indices.astype(np.uint32).tobytes()), optimize=True)
-
-
-def create_flags(indices: BitMap, length: int) -> NDArray[np.bool_]:
-    flags = np.zeros(length, np.bool_)
-    flags[np.asarray(indices.to_array())] = True
-    return flags
 
 
 def encode_indices(indices: NDArray[Any]) -> bytes:
@@ -37,12 +34,14 @@ def decode_indices(encoded: bytes, index_limit: int) -> NDArray[np.uint32]:
         ErrorCode.INVALID,
         f"a bitmap names an index at or above {index_limit=}",
     )
-    return np.array(bitmap.to_array(), np.uint32)
+    return np.asarray(bitmap.to_array(), np.uint32)
 
 
 def compute_cohort_checksum(resident_indices: NDArray[Any]) -> int:
     """Return a sum of hashes modulo 2**64, so that disjoint cohorts' checksums add up."""
-    return int(hash_indices(resident_indices).sum())
+    starts = range(0, len(resident_indices), _HASH_BLOCK_SIZE)
+    blocks = (resident_indices[start : start + _HASH_BLOCK_SIZE] for start in starts)
+    return sum(int(hash_indices(block).sum()) for block in blocks) % 2**64
 
 
 def compute_session_checksum(session_indices: ArrayLike) -> int:

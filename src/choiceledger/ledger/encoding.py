@@ -3,6 +3,7 @@
 Fields are stored by name, so a later release can add one with a default and still read a cache.
 """
 
+from array import array
 from typing import Any, TypeVar
 
 import msgspec
@@ -12,7 +13,7 @@ from pyroaring import BitMap
 # The version of snapshots and of the job archive. Raise it when a stored field changes its meaning,
 # or when a new field's default is wrong for entries that were applied before it existed. Raise it
 # also when an array gains a field, because the earlier release would adopt a cache and then fail.
-CACHE_FORMAT_VERSION = 4
+CACHE_FORMAT_VERSION = 5
 
 _Record = TypeVar("_Record")
 
@@ -29,7 +30,9 @@ def _encode_value(value: object) -> object:
     if isinstance(value, BitMap):
         return value.serialize()
     if isinstance(value, np.ndarray):
-        return value.dtype.str, value.tobytes()
+        return value.dtype.str, np.ascontiguousarray(value).reshape(-1).view(np.uint8).data
+    if isinstance(value, array):
+        return _encode_value(np.frombuffer(value, np.int64))
     raise NotImplementedError(f"cannot encode a {type(value).__name__}")
 
 
@@ -37,4 +40,5 @@ def _decode_value(value_type: type, value: Any) -> object:
     if value_type is BitMap:
         return BitMap.deserialize(value)
     dtype, content = value
-    return np.frombuffer(content, dtype).copy()
+    values = np.frombuffer(content, dtype)
+    return array("q", values.astype(np.int64).tobytes()) if value_type is array else values.copy()

@@ -1,6 +1,6 @@
 """A copy of the state machine that spares an operator from replaying the whole log.
 
-    magic      b"choiceledger state snapshot 4\\n"; the number is CACHE_FORMAT_VERSION
+    magic      b"choiceledger state snapshot 5\\n"; the number is CACHE_FORMAT_VERSION
     checksum   the SHA-256 digest of the content
     content    the replicated attributes as MessagePack; indexes and caches are rebuilt
 

@@ -208,7 +208,7 @@ class LedgerState:
             query = self.jobs.find_query(self.applied_index)
             decision = str(query and query.eligible_count)
         elif isinstance(entry, entries.CohortSealed):
-            decision = str(self.consent["spent"].sum())
+            decision = str((self.consent.total_spent + 2**63) % 2**64 - 2**63)  # As an int64.
         else:
             return
         content = self.decision_digest + f"{self.applied_index} {decision}".encode()
@@ -336,7 +336,7 @@ class LedgerState:
         if self.registry.rules.declares_moves and not had_declared_moves:
             # Until now, a node's revocation also retired its residents.
             for node in filter(lambda node: node.is_revoked, self.registry.nodes):
-                self.registry.retired_rows.update(self.consent.get_roster(node.index).values())
+                self.registry.retired_rows.update(self.consent.get_roster(node.index).rows.tolist())
             self.registry.location_revision += 1
 
     def _set_format_version(self, format_version: int) -> None:

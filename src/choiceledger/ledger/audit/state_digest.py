@@ -24,7 +24,7 @@ def compute_state_digest(state: LedgerState) -> bytes:
         state.decision_digest,
         sorted(state.revoked_names),
         sorted(consent.tombstones),
-        consent.resident_ids,
+        consent.resident_ids.encode_list(),
         [(node.name, node.is_revoked, node.erased_indices) for node in state.registry.nodes],
         [(node.erased_copy_indices, node.source_indices) for node in state.registry.nodes],
         [

@@ -5,6 +5,7 @@ each eligible resident is included, offline, late or unreachable. See journal/ou
 """
 
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,19 @@ from numpy.typing import NDArray
 _MIN_NODE_COUNT = 40
 _LARGEST_NODE_COUNT = 10
 _MIN_RESIDENTS_OUTSIDE_LARGEST_NODES = 5000
+
+
+class Status(IntEnum):
+    """A resident's part in one seal."""
+
+    INELIGIBLE = 0
+    INCLUDED = 1
+    OFFLINE = 2
+    LATE = 3
+    UNREACHABLE = 4
+
+
+ABSENT_STATUSES = Status.OFFLINE, Status.LATE, Status.UNREACHABLE
 
 
 class Absences(NamedTuple):
@@ -68,6 +82,13 @@ def classify_absences(
     nodes = resident_nodes[rows]
     is_unreachable = ~(has_answered | is_late)
     return Absences(*(rows[each.take(nodes)] for each in (has_answered, is_late, is_unreachable)))
+
+
+def classify_nodes(has_answered: NDArray[np.bool_], is_late: NDArray[np.bool_]) -> NDArray[np.int8]:
+    """Return the Status of each node's eligible residents who are not in the cohort."""
+    return np.select([has_answered, is_late], ABSENT_STATUSES[:2], Status.UNREACHABLE).astype(
+        np.int8
+    )
 
 
 def is_small_consortium(eligible_counts: NDArray[np.intp], node_count: int) -> bool:

@@ -22,15 +22,17 @@ from numpy.typing import NDArray
 
 from choiceledger.consensus.sqlite_storage import connect_database
 from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION, decode_record, encode_record
-from choiceledger.ledger.jobs.records import Job, JobSummary, Participation, Refusal
+from choiceledger.ledger.jobs.accounts import Accounts
+from choiceledger.ledger.jobs.records import Job, JobSummary, Participation, create_participation
 
 # One resident's history decompresses one block per job. See journal/bounded-state.md.
-_BLOCK_RESIDENT_COUNT = 2048
+_BLOCK_RESIDENT_COUNT = 8192
 _COMPRESSION_LEVEL = 1
 _CACHED_JOB_COUNT = 8
 # The first pages of all residents' records read the same few jobs, so their blocks stay decoded.
 _DECODED_JOB_COUNT = 16
 _COLUMN_COUNT = 6
+_SAMPLE_STRIDE = 127
 # These failures of a writer, such as a full disk, leave the archive intact.
 _RESOURCE_ERROR_NAMES = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_BUSY", "SQLITE_CANTOPEN")
 
@@ -82,7 +84,20 @@ class ArchivedJob(NamedTuple):
 
 class _Block(NamedTuple):
     outcomes: NDArray[np.int64]
-    codes: NDArray[np.uint16]
+    codes: NDArray[np.unsignedinteger]
+
+
+class _StoredBlock(NamedTuple):
+    """Most residents have outcome 0 or 1, so only the others' are listed. Compression is slow.
+
+    Attributes:
+        has_outcome, is_listed: a bit for each resident, set if the outcome is above 0, and above 1.
+    """
+
+    outcomes: NDArray[np.int64]
+    has_outcome: bytes
+    is_listed: bytes
+    listed_codes: NDArray[np.unsignedinteger]
 
 
 class JobArchive:
@@ -114,26 +129,16 @@ class JobArchive:
     def add_job(self, job: Job, end_hash: bytes) -> None:
         if self._is_read_only:
             return  # The process that writes the archive has applied the same entry already.
-        resident_count = len(job.charged) if job.spent_rho_units or job.refusals else 0
-        columns = np.zeros((_COLUMN_COUNT, resident_count), "<i8")
-        columns[0] = job.charged[:resident_count]
-        for refusal, residents in job.refusals:
-            resident_indices = np.asarray(residents.to_array(), np.intp)
-            columns[1, resident_indices] = refusal.index
-            columns[2, resident_indices] = refusal.needed_rho_units
-        columns[3:] = [column[:resident_count] for column in job.absence_counts]
+        codes, outcomes = job.accounts.codes, job.accounts.list_outcomes()
+        resident_count = len(codes) if job.spent_rho_units or job.refused else 0
         blocks = [
-            _encode_block(columns[:, start : start + _BLOCK_RESIDENT_COUNT])
+            _encode_block(codes[start : start + _BLOCK_RESIDENT_COUNT], outcomes)
             for start in range(0, resident_count, _BLOCK_RESIDENT_COUNT)
         ]
         stripped = replace(
             job,
-            used=job.used[:0],
-            charged=job.charged[:0],
-            absence_counts=[column[:0] for column in job.absence_counts],
-            cohort=job.cohort[:0],
-            population=replace(job.population, members=job.population.members[:0]),
-            refusals=[],
+            accounts=Accounts(job.minimum_charge_rho_units),
+            population=replace(job.population, members=np.zeros(0, np.bool_)),
         )
         record = zlib.compress(encode_record(stripped), _COMPRESSION_LEVEL)
         self.write_rows([ArchivedJob(job.submitted_index, end_hash, record, blocks)])
@@ -144,11 +149,7 @@ class JobArchive:
         if block is None or offset >= len(block.codes):
             return None
         values = block.outcomes[block.codes.item(offset)].tolist()
-        if not any(values):
-            return None
-        charge, index, needed_rho_units, *absence_counts = values
-        refusal = Refusal(index, needed_rho_units) if index else None
-        return Participation(job, charge, refusal, *absence_counts)
+        return create_participation(job, values) if any(values) else None
 
     def find_missing_jobs(self, end_hashes: dict[int, bytes]) -> list[int]:
         """Return the submitted indexes among end_hashes whose rows are not stored."""
@@ -240,29 +241,26 @@ class JobArchive:
             raise error from cause
 
 
-def _encode_block(columns: NDArray[np.int64]) -> bytes:
-    """Store the distinct outcomes, and each resident's index into them.
-
-    columns has shape (6, residents): the charge, the refusal's index or 0, what it needed, and the
-    three absence counts.
-    """
-    keys = columns[1] * _BLOCK_RESIDENT_COUNT + _rank_values(columns[0])
-    codes = _rank_values(keys)
-    for counts in filter(np.any, columns[3:]):
-        codes = _rank_values(codes * (counts.max() + 1) + counts)
-    offsets = np.empty(codes.max() + 1, np.intp)
-    offsets[codes] = np.arange(len(codes))
-    block = _Block(columns[:, offsets].T.ravel(), codes.astype(np.min_scalar_type(len(offsets))))
+def _encode_block(codes: NDArray[np.unsignedinteger], outcomes: NDArray[np.int64]) -> bytes:
+    """outcomes is that of `Accounts.list_outcomes`."""
+    sample = np.sort(codes[::_SAMPLE_STRIDE])
+    sample = sample[sample.searchsorted(1) :]
+    common_code = sample[len(sample) // 2] if len(sample) else 0
+    has_outcome = codes != 0
+    is_listed = has_outcome & (codes != common_code)
+    listed_codes, ranks = np.unique(codes[is_listed], return_inverse=True)
+    block = _StoredBlock(
+        outcomes[np.r_[0, common_code, listed_codes].astype(np.intp)].ravel(),
+        np.packbits(has_outcome).tobytes(),
+        np.packbits(is_listed).tobytes(),
+        (ranks + 2).astype(np.min_scalar_type(len(listed_codes) + 2)),
+    )
     return zlib.compress(encode_record(block), _COMPRESSION_LEVEL)
 
 
-def _rank_values(values: NDArray[np.int64]) -> NDArray[np.intp]:
-    """Return the inverse of np.unique. With few distinct values, this takes half its time."""
-    ordered = np.sort(values)
-    ranks: NDArray[np.intp] = ordered[:-1][ordered[:-1] != ordered[1:]].searchsorted(values)
-    return ranks
-
-
 def _decode_block(content: bytes) -> _Block:
-    outcomes, codes = decode_record(zlib.decompress(content), _Block)
-    return _Block(outcomes.reshape(-1, _COLUMN_COUNT), codes)
+    block = decode_record(zlib.decompress(content), _StoredBlock)
+    has_outcome, is_listed = (np.unpackbits(np.frombuffer(x, np.uint8)) for x in block[1:3])
+    codes = has_outcome.astype(block.listed_codes.dtype)
+    codes[is_listed.view(np.bool_)] = block.listed_codes
+    return _Block(block.outcomes.reshape(-1, _COLUMN_COUNT), codes)

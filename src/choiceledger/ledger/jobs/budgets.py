@@ -27,7 +27,7 @@ class Budgets:
     def limit_cap(self, job: Job, other_jobs: list[Job]) -> None:
         """Call this once the job has reserved its first instalment."""
         if job.reserved_rho_units < job.remaining_rho_units:
-            affordable = self._compute_affordable(job, other_jobs, 100 - TOLERATED_LOSS_PERCENT)
+            affordable = self._limit_cost(job, other_jobs, job.remaining_rho_units)
             _lower_budget(job, max(affordable, job.reserved_rho_units))
 
     def reserve_instalment(self, job: Job, other_jobs: list[Job], query_rho_units: int) -> bool:
@@ -38,9 +38,8 @@ class Budgets:
         needed = job.unsealed_rho_units + query_rho_units
         margin = 1 + (job.spent_rho_units + needed) // _MARGIN_DIVISOR
         if job.reserved_rho_units < min(needed + margin, job.remaining_rho_units):
-            affordable = self._compute_affordable(job, other_jobs, 100 - TOLERATED_LOSS_PERCENT)
             doubled = max(2 * job.instalments_rho_units - job.spent_rho_units, needed + margin)
-            reserved = max(min(doubled, affordable), job.reserved_rho_units)
+            reserved = max(self._limit_cost(job, other_jobs, doubled), job.reserved_rho_units)
             job.instalments_rho_units = job.spent_rho_units + reserved
             if reserved < needed + margin:
                 _lower_budget(job, reserved)
@@ -48,17 +47,23 @@ class Budgets:
 
     def cover_deficit(self, job: Job, other_jobs: list[Job]) -> None:
         """Add the cost of the void queries to the budget, as far as most members can pay it."""
-        affordable = self._compute_affordable(job, other_jobs, percent=50)
-        increase = max(0, min(job.deficit_rho_units, affordable - job.remaining_rho_units))
+        cost = job.remaining_rho_units + job.deficit_rho_units
+        increase = max(0, self._limit_cost(job, other_jobs, cost, 50) - job.remaining_rho_units)
         job.budget_change_rho_units += increase
         job.instalments_rho_units += increase
         job.deficit_rho_units = 0
 
-    def _compute_affordable(self, job: Job, other_jobs: list[Job], percent: int) -> int:
-        """Return the most that the job can still spend on percent of its members."""
+    def _limit_cost(
+        self,
+        job: Job,
+        other_jobs: list[Job],
+        cost: int,
+        percent: int = 100 - TOLERATED_LOSS_PERCENT,
+    ) -> int:
+        """Return the part of cost that the quota and percent of the job's members can pay."""
         _, limit = self.quotas.compute_limits(job.submission.institution, other_jobs)
-        affordable = self.funding.compute_affordable_budget(job, other_jobs, percent)
-        return min(affordable, limit - job.spent_rho_units)
+        cost = min(cost, limit - job.spent_rho_units)
+        return self.funding.limit_cost(job, other_jobs, cost, percent)
 
 
 def _lower_budget(job: Job, remaining_rho_units: int) -> None:

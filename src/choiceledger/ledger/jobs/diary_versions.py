@@ -47,14 +47,14 @@ class DiaryVersions:
         """Call this before the registry records statement."""
         if statement.import_counter > node.import_counter and not statement.keeps_diaries:
             for job in self._iterate_readers():
-                if _count_members(job, self.consent.get_roster(node.index).values()):
+                if _count_members(job, self.consent.get_roster(node.index).rows.tolist()):
                     job.population.retained_counters.setdefault(node.index, node.import_counter)
 
     def record_loss(self, node: Node, import_counter: int) -> None:
         roster = self.consent.get_roster(node.index)
         for job in self._iterate_readers():
             if job.population.retained_counters.get(node.index) == import_counter:
-                self._read_current_store(job, node, _count_members(job, roster.values()))
+                self._read_current_store(job, node, _count_members(job, roster.rows.tolist()))
 
     def record_move(self, node: Node, source: Node, rows: BitMap, is_rename: bool) -> None:
         """Call this before the residents at rows join the roster of node."""
@@ -62,7 +62,7 @@ class DiaryVersions:
             if not (moved_count := _count_members(job, rows)):
                 continue
             counters = job.population.retained_counters
-            own_count = _count_members(job, self.consent.get_roster(node.index).values())
+            own_count = _count_members(job, self.consent.get_roster(node.index).rows.tolist())
             if own_count or not is_rename:
                 changed_count = moved_count + own_count * (node.index in counters)
                 self._read_current_store(job, node, changed_count)

@@ -21,6 +21,7 @@ from choiceledger.ledger.entries import (
     MINIMUM_COHORT_SIZE,
     JobLimits,
 )
+from choiceledger.ledger.jobs.accounts import Reservations
 from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.jobs.budgets import Budgets
 from choiceledger.ledger.jobs.quotas import QuotaTable, get_key
@@ -153,10 +154,8 @@ class JobTable:
         )
 
     def get_reserved_rho_units(self, resident_index: int) -> int:
-        columns = (job.reserved for job in self.active.values())
-        return sum(
-            int(column[resident_index]) for column in columns if resident_index < len(column)
-        )
+        rows = np.array([resident_index])
+        return sum(job.gather_reserved(rows).item() for job in self.active.values())
 
     def list_competitors(self, job: Job) -> list[Job]:
         """Return the other jobs that have started."""
@@ -193,7 +192,9 @@ class JobTable:
         if not job.submission.base_job_id:
             return 0
         population = self.get_job(job.submission.base_job_id).population
-        return population.count_later_changes(eligible, self._consent["node_index"], self._registry)
+        return population.count_later_changes(
+            eligible, self._consent.get_node_runs(), self._registry
+        )
 
     def list_shared_jobs(self, institution: str) -> dict[str, str]:
         """Return the ledger's identifiers of the jobs shared with institution, by chosen ones."""
@@ -314,8 +315,8 @@ class JobTable:
             job.submission.institution
         ).ended_rho_units += job.charged_rho_units
         if job.steps and job.rules.retains_diary_versions:
-            members = create_bitmap(np.flatnonzero(job.population.members))
-            job.population.last_members = members - job.refused
+            members = job.population.members & ~job.accounts.is_refused
+            job.population.last_members = np.packbits(members).tobytes()
         self._ended_jobs.append(job)
         self._queue_check_ms = time_ms
 
@@ -358,7 +359,7 @@ class JobTable:
 
     def release_job(self, job: Job) -> None:
         self.discard_queries(job)
-        job.reserved = np.zeros(0, np.int64)
+        job.reservations = Reservations()
 
 
 def was_read(change_index: int, read_index: int | None) -> bool:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from choiceledger.ledger.nodes import NodeAvailability, NodeRegistry
+from choiceledger.ledger.residents.rosters import NodeRuns
 
 
 class Exclusions(NamedTuple):
@@ -40,7 +41,7 @@ class Population:
         diary_version: the registry's at version_index, or 0 once a node has had to read another.
         retained_counters: by node index, the import counter of the store that the job reads, if
             that is not the node's current one.
-        last_members: once the job has ended, the eligible residents of its latest query.
+        last_members: once the job has ended, a bit for each eligible resident of its last query.
     """
 
     members: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
@@ -55,24 +56,28 @@ class Population:
     version_index: int = 0
     diary_version: int = 0
     retained_counters: dict[int, int] = field(default_factory=dict)
-    last_members: BitMap = field(default_factory=BitMap)
+    last_members: bytes = b""
+
+    def unpack_last_members(self, row_count: int) -> NDArray[np.bool_]:
+        bits = np.frombuffer(self.last_members, np.uint8)
+        return np.unpackbits(bits, count=row_count).view(np.bool_)
 
     def count_later_changes(
         self,
         eligible: NDArray[np.bool_],
-        resident_nodes: NDArray[np.integer],
+        node_runs: NodeRuns,
         registry: NodeRegistry,
     ) -> int:
         """Return changed_count for a later job. eligible flags some of last_members."""
         count = self.changed_count + self.eligible_count - int(np.count_nonzero(eligible))
         if (changed_nodes := registry.find_changed_nodes(self.version_index)) is not None:
-            count += int(np.count_nonzero(eligible & changed_nodes.take(resident_nodes)))
+            count += int(np.count_nonzero(eligible & node_runs.expand_values(changed_nodes)))
         return count
 
 
 def exclude_residents(
     consenting: NDArray[np.bool_],
-    resident_nodes: NDArray[np.integer],
+    node_runs: NodeRuns,
     registry: NodeRegistry,
     column_names: tuple[str, ...],
     excluded_nodes: BitMap,
@@ -96,7 +101,7 @@ def exclude_residents(
     indices = indices[availability[indices] == NodeAvailability.USABLE]
     availability[indices] = NodeAvailability.NOT_EXPECTED
     if availability.any():
-        availability = availability.take(resident_nodes)
+        availability = node_runs.expand_values(availability)
         for cause in (NodeAvailability.LACKS_COLUMN, NodeAvailability.NOT_EXPECTED):
             counts.append(int(np.count_nonzero(consenting & (availability == cause.value))))
         consenting &= availability == NodeAvailability.USABLE.value

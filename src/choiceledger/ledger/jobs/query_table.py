@@ -26,7 +26,7 @@ from choiceledger.ledger.cohorts import (
     decode_indices,
 )
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
-from choiceledger.ledger.jobs.absences import Absences, classify_absences
+from choiceledger.ledger.jobs.absences import Status, classify_nodes
 from choiceledger.ledger.jobs.job_table import SEAL_GRACE_MS, JobTable
 from choiceledger.ledger.jobs.queue import (
     TOO_FEW_RESIDENTS_REASON,
@@ -97,8 +97,9 @@ class QueryTable:
         consenting, eligible = self._jobs.funding.reserve_allowances(
             job, entry.time_ms, competitors, entry.plan.rho_units
         )
-        record_refusals(job, consenting & ~eligible, index)
         eligible_count = int(np.count_nonzero(eligible))
+        if eligible_count < job.consenting_count:
+            record_refusals(job, consenting > eligible, index)
         if reason := _find_funding_failure(job, eligible_count):
             if self._has_paid_query(job):
                 del job.queries[1:]  # The next opening, after the paid step, ends the job.
@@ -126,17 +127,11 @@ class QueryTable:
         """Check the cohort against eligibility at the opening index, and charge exactly it."""
         job, query = self._get_query(entry.query_index, is_sealed=False)
         plan = query.entry.plan
-        changed, cohort, node_indices, absences = self.validate_seal(job, query, entry)
-        cohort_size = int(np.count_nonzero(cohort))
-        offline_count, late_count, unreachable_count = map(len, absences)
-        job.cohort_checksum = _update_cohort_checksum(job, changed, cohort)
-        job.cohort = cohort
-        self._jobs.funding.charge_cohort(job, plan.rho_units)
+        statuses, node_indices, counts, job.cohort_checksum = self.validate_seal(job, query, entry)
+        cohort_size, offline_count, late_count, unreachable_count = counts
+        self._jobs.funding.charge_cohort(job, statuses, plan.rho_units)
         self._jobs.rate_limit.record_seal(job)
         job.is_last_query_sealed = True
-        for counts, rows in zip(job.absence_counts, absences, strict=True):
-            if job.rules.counts_all_absences or rows is absences.late_rows:
-                counts[rows] += 1
         if 100 * unreachable_count <= job.outage_tolerance_percent * query.eligible_count:
             job.outage_started_ms = None
         job.missing_nodes = BitMap()
@@ -152,8 +147,8 @@ class QueryTable:
 
     def validate_seal(
         self, job: Job, query: Query, entry: entries.CohortSealed
-    ) -> tuple[NDArray[np.uint32], NDArray[np.bool_], NDArray[np.uint32], Absences]:
-        """Return the residents who joined or left, the cohort, its nodes and the absences."""
+    ) -> tuple[NDArray[np.int8], NDArray[np.uint32], list[int], int]:
+        """Return the statuses, the nodes, the count of each eligible status, and the checksum."""
         plan = query.entry.plan
         check_word_count = CHECK_WORD_COUNT if job.rules.has_checksums else _LEGACY_CHECK_WORD_COUNT
         require(
@@ -166,27 +161,32 @@ class QueryTable:
             ErrorCode.INVALID,
             f"masked_sum does not hold word_count={plan.word_count} words and the check words",
         )
-        changed = decode_indices(entry.cohort_delta, len(job.cohort))
-        cohort = job.cohort.copy()
-        cohort[changed] ^= True
+        cohort = job.cohort
+        changed = decode_indices(entry.cohort_delta, len(cohort))
+        has_joined = ~cohort[changed]
+        cohort[changed] = has_joined
         cohort_size = int(np.count_nonzero(cohort))
         require(
-            not (cohort & ~query.eligible).any(),
+            not (cohort > query.eligible).any(),
             ErrorCode.INVALID,
             f"the cohort of query {query.index} includes an ineligible resident",
         )
         node_indices = _validate_sealed_nodes(query, entry)
-        absences = self._validate_absences(query, entry, cohort, node_indices)
-        unreachable_count = len(absences.unreachable_rows)
+        statuses, late_count, unreachable_count = self._validate_absences(
+            query, entry, cohort, node_indices
+        )
         minimum_size = self._compute_minimum_size(job, query, unreachable_count)
         require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
+        checksum = _update_cohort_checksum(job, changed, has_joined)
         if job.rules.has_checksums:
             _validate_checksums(
                 entry,
-                _update_cohort_checksum(job, changed, cohort),
+                checksum,
                 compute_session_checksum(query.session_indices[node_indices]),
             )
-        return changed, cohort, node_indices, absences
+        offline_count = query.eligible_count - cohort_size - late_count - unreachable_count
+        counts = [cohort_size, offline_count, late_count, unreachable_count]
+        return statuses, node_indices, counts, checksum
 
     def abandon_query(self, entry: entries.QueryAbandoned) -> None:
         job, _ = self._get_query(entry.query_index, is_sealed=False)
@@ -286,33 +286,32 @@ class QueryTable:
         entry: entries.CohortSealed,
         cohort: NDArray[np.bool_],
         node_indices: NDArray[np.uint32],
-    ) -> Absences:
+    ) -> tuple[NDArray[np.int8], int, int]:
+        """Return each resident's status, and the counts of the late and the unreachable."""
         has_answered, is_late = np.zeros((2, len(self._registry.nodes)), np.bool_)
         has_answered[node_indices] = True
         if entry.late_node_indices:
             is_late[decode_indices(entry.late_node_indices, len(query.session_indices))] = True
-        resident_nodes = self._consent["node_index"][: len(cohort)]
+        node_statuses = classify_nodes(has_answered, is_late)
+        statuses = self._consent.get_node_runs().expand_values(node_statuses)[: len(cohort)]
         require(
-            has_answered.all() or not (cohort & ~has_answered.take(resident_nodes)).any(),
+            has_answered.all() or not (cohort > (statuses == Status.OFFLINE.value)).any(),
             ErrorCode.INVALID,
             "the cohort includes a resident whose node did not answer",
         )
         require(not is_late[node_indices].any(), ErrorCode.INVALID, "a late node is in the sum")
-        absences = classify_absences(
-            query.eligible & ~cohort, resident_nodes, has_answered, is_late
+        statuses *= query.eligible.view(np.int8)
+        statuses -= cohort.view(np.int8)  # INCLUDED precedes OFFLINE.
+        late_count, unreachable_count = (
+            int(np.count_nonzero(statuses == status)) if status in node_statuses else 0
+            for status in (Status.LATE.value, Status.UNREACHABLE.value)
         )
-        for name, rows, maximum in (
-            (
-                "late_count",
-                absences.late_rows,
-                query.entry.compute_max_late_count(query.eligible_count),
-            ),
-            ("unreachable_count", absences.unreachable_rows, query.max_unreachable_count),
+        for name, count, maximum in (
+            ("late_count", late_count, query.entry.compute_max_late_count(query.eligible_count)),
+            ("unreachable_count", unreachable_count, query.max_unreachable_count),
         ):
-            require(
-                len(rows) <= maximum, ErrorCode.INVALID, f"{name}={len(rows)} exceeds {maximum=}"
-            )
-        return absences
+            require(count <= maximum, ErrorCode.INVALID, f"{name}={count} exceeds {maximum=}")
+        return statuses, late_count, unreachable_count
 
 
 def _validate_sealed_nodes(query: Query, entry: entries.CohortSealed) -> NDArray[np.uint32]:
@@ -332,12 +331,11 @@ def _validate_sealed_nodes(query: Query, entry: entries.CohortSealed) -> NDArray
 
 
 def _update_cohort_checksum(
-    job: Job, changed: NDArray[np.uint32], cohort: NDArray[np.bool_]
+    job: Job, changed: NDArray[np.uint32], has_joined: NDArray[np.bool_]
 ) -> int:
-    """Return the checksum of cohort, which differs from the job's by the residents in changed."""
-    has_joined = cohort[changed]
-    checksum = job.cohort_checksum + compute_cohort_checksum(changed[has_joined])
-    return (checksum - compute_cohort_checksum(changed[~has_joined])) % WORD_MODULUS
+    """Return the checksum of the cohort that differs from the job's by the residents in changed."""
+    checksum = job.cohort_checksum + compute_cohort_checksum(changed)
+    return (checksum - 2 * compute_cohort_checksum(changed[~has_joined])) % WORD_MODULUS
 
 
 def _validate_checksums(

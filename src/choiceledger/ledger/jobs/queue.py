@@ -4,7 +4,6 @@ from collections import Counter
 from dataclasses import replace
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.cohorts import create_flags
 from choiceledger.ledger.entries import (
     MAX_ACTIVE_JOB_COUNT,
     MAX_STARTED_JOB_COUNT,
@@ -158,8 +157,8 @@ class JobQueue:
         is_first_start, job.is_queued, job.has_started = not job.has_started, False, True
         competitors = self._jobs.list_competitors(job)
         if is_first_start and job.submission.base_job_id:
-            members = self._jobs.get_job(job.submission.base_job_id).population.last_members
-            job.population.members = create_flags(members, len(self._consent))
+            base = self._jobs.get_job(job.submission.base_job_id).population
+            job.population.members = base.unpack_last_members(len(self._consent))
         _, funded = self._jobs.funding.reserve_allowances(
             job, time_ms, competitors, job.reserved_rho_units
         )
@@ -178,7 +177,7 @@ class JobQueue:
             )
 
     def _enqueue_job(self, job: Job, forecast: CohortForecast) -> None:
-        job.minimum_charge_rho_units = self._jobs.limits.minimum_charge_rho_units
+        job.accounts.minimum_charge = self._jobs.limits.minimum_charge_rho_units
         job.instalments_rho_units = self._compute_initial_cost(job.submission)
         self._jobs.request_queue_check(job.submission.time_ms)
 

@@ -18,7 +18,8 @@ from choiceledger.ledger.entries import (
     QueryOpened,
     Sample,
 )
-from choiceledger.ledger.jobs.absences import Absences, Coverage
+from choiceledger.ledger.jobs.absences import Coverage, Status
+from choiceledger.ledger.jobs.accounts import Accounts, Reservations
 from choiceledger.ledger.jobs.populations import Population
 from choiceledger.ledger.legacy.formats import FormatRules, get_format_rules
 from choiceledger.ledger.nodes import Session
@@ -131,6 +132,12 @@ class Participation(NamedTuple):
     reserved_rho_units: int = 0
 
 
+def create_participation(job: JobSummary, values: list[int]) -> Participation:
+    """values is a row of `Accounts.list_outcomes`, and optionally the reservation."""
+    charge, index, needed_rho_units, *counts = values
+    return Participation(job, charge, Refusal(index, needed_rho_units) if index else None, *counts)
+
+
 @dataclass
 class Seal:
     """What a query's seal fixed. The cohort itself is the job's `cohort`."""
@@ -181,25 +188,15 @@ class Query:
 class Job:
     """A job's progress and its account with each resident, in rho units.
 
-    The per-resident columns end at the last resident who was enrolled when the job last opened a
-    query.
-
     Attributes:
         format_version: that of the ledger at the submission. The job keeps its rules.
         reason: why the job is queued, paused, failed or cancelled.
         has_started: whether it has ever left the queue.
         paused_at_ms: since when it has been paused or queued, or None.
-        has_prepayments: whether a query below the minimum charge has been sealed.
         spent_rho_units: the cost of its sealed queries.
         queries: those in flight, in order of step. Only the first may be sealed.
         is_last_query_sealed: whether a query has been sealed, and none has ended unsealed since.
-        reserved: what the job may still charge each resident; other jobs cannot spend it.
-        used: the cost of the sealed queries that included each resident.
-        charged: what the job has charged each resident: used, but at least the minimum charge.
-        absence_counts: for each field of Absences, the seals that lacked each resident.
-        cohort: the members of the latest sealed cohort.
         refused: the residents whose allowance has not covered one of the job's queries.
-        refusals: the same residents, by the query that first refused them.
         missing_column_count: the consenting residents whose node lacks one of the job's columns.
         void_count: sealed queries that gave no step since the latest step.
         excluded_nodes: the nodes that the job does not expect. Their residents are ineligible.
@@ -227,23 +224,15 @@ class Job:
     is_queued: bool = True
     has_started: bool = False
     paused_at_ms: int | None = None
-    minimum_charge_rho_units: int = 0
-    has_prepayments: bool = False
     spent_rho_units: int = 0
     steps: list[Step] = field(default_factory=list)
     estimate: Estimate | None = None
     queries: list[Query] = field(default_factory=list)
     is_last_query_sealed: bool = False
-    reserved: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
-    used: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
-    charged: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
-    absence_counts: list[NDArray[np.int32]] = field(
-        default_factory=lambda: [np.zeros(0, np.int32) for _ in Absences._fields]
-    )
-    cohort: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
+    accounts: Accounts = field(default_factory=Accounts)
+    reservations: Reservations = field(default_factory=Reservations)
     cohort_checksum: int = 0
     refused: BitMap = field(default_factory=BitMap)
-    refusals: list[tuple[Refusal, BitMap]] = field(default_factory=list)
     missing_column_count: int = 0
     void_count: int = 0
     outage_limits: OutageLimits = NO_OUTAGE_LIMITS
@@ -265,6 +254,20 @@ class Job:
     @property
     def job_id(self) -> str:
         return self.submission.job_id
+
+    @property
+    def minimum_charge_rho_units(self) -> int:
+        return self.accounts.minimum_charge
+
+    @property
+    def cohort(self) -> NDArray[np.bool_]:
+        """The members of the latest sealed cohort."""
+        return np.equal(self.accounts.statuses, Status.INCLUDED.value)
+
+    @property
+    def reserved(self) -> NDArray[np.int64]:
+        """What the job may still charge each resident."""
+        return self.gather_reserved(np.arange(len(self.reservations.is_full)))
 
     @property
     def rules(self) -> FormatRules:
@@ -354,12 +357,12 @@ class Job:
         return self.default_outage_tolerance_percent if percent is None else percent
 
     def extend_columns(self, row_count: int) -> None:
-        self.used, self.charged, self.cohort, *self.absence_counts = (
-            extend_column(column, row_count)
-            for column in (self.used, self.charged, self.cohort, *self.absence_counts)
-        )
+        self.accounts.extend_columns(row_count)
         for query in self.queries:
             query.eligible = extend_column(query.eligible, row_count)
+
+    def gather_reserved(self, rows: NDArray[np.intp]) -> NDArray[np.int64]:
+        return self.reservations.gather_amounts(self.accounts, rows)
 
     def record_pause(self, reason: str, time_ms: int) -> None:
         self.state, self.reason, self.missing_nodes = JobState.PAUSED, reason, BitMap()
@@ -385,15 +388,11 @@ class Job:
         return max(MINIMUM_COHORT_SIZE, participation_floor)
 
     def find_participation(self, resident_index: int) -> Participation | None:
-        if resident_index >= len(self.charged):
+        if resident_index >= len(self.accounts.codes):
             return None
-        charge = int(self.charged[resident_index])
-        counts = [int(column[resident_index]) for column in self.absence_counts]
-        refusal = next((each for each, refused in self.refusals if resident_index in refused), None)
-        reserved = int(self.reserved[resident_index]) if resident_index < len(self.reserved) else 0
-        if not (charge or refusal or reserved or any(counts)):
-            return None
-        return Participation._make((self.create_summary(), charge, refusal, *counts, reserved))
+        reserved = self.gather_reserved(np.array([resident_index])).item()
+        values = [*self.accounts.find_outcome(resident_index), reserved]
+        return create_participation(self.create_summary(), values) if any(values) else None
 
     def create_summary(self) -> JobSummary:
         submission, estimate = self.submission, self.estimate or Estimate(progress=0.0)

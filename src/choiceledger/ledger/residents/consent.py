@@ -3,6 +3,7 @@
 import hashlib
 import math
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Self
 
@@ -21,13 +22,17 @@ from choiceledger.ledger.entries import (
 )
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.residents.increases import Increase, IncreaseTable
-from choiceledger.ledger.residents.key_table import KeyTable
+from choiceledger.ledger.residents.key_table import IdTable, KeyTable
 from choiceledger.ledger.residents.links import LinkTable
+from choiceledger.ledger.residents.rosters import NodeRuns, Roster, RosterIndexes
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
 
 _NO_EXPIRY_MS = np.iinfo(np.int64).max
 _MAX_CACHED_USE_COUNT = 32
+# Several passes over one block of the columns find it in the CPU cache.
+_BLOCK_ROW_COUNT = 2**15
+_NO_ROWS = np.zeros(0, np.int32)
 _SAMPLE_DOMAIN = b"choiceledger/holdout/v1"
 _COLUMN_TYPES = {
     "node_index": np.int32,
@@ -79,17 +84,17 @@ class _ScopeTable:
 
     def __init__(self, scopes: list[_Scope], scope_indices: NDArray[np.int32]) -> None:
         self.scopes = scopes
-        self._reference_counts: Counter[int] = Counter(scope_indices.tolist())
+        self._reference_counts = +Counter(dict(enumerate(np.bincount(scope_indices).tolist())))
         self._indices = {scopes[index]: index for index in self._reference_counts}
         self._free_indices = sorted(set(range(len(scopes))) - self._reference_counts.keys())
 
-    def acquire_scope(self, scope: _Scope) -> int:
+    def acquire_scope(self, scope: _Scope, count: int) -> int:
         index = self._indices.get(scope)
         if index is None:
             index = self._free_indices.pop() if self._free_indices else len(self.scopes)
             self.scopes[index : index + 1] = [scope]
             self._indices[scope] = index
-        self._reference_counts[index] += 1
+        self._reference_counts[index] += count
         return index
 
     def release_scope(self, index: int) -> None:
@@ -110,12 +115,13 @@ class ConsentTable:
         columns: have spare rows at the end.
         tombstones: the keys that were revoked before any enrolment.
         sample_seed: decides which residents are in the hold-out sample.
-        moved_rows: for each row that came from a revoked node, in the order of the moves, the
-            table's length at the move. That restores the order of the rosters.
+        rosters: by node index, its rows in order of arrival.
+        total_spent: the sum of `spent`.
+        lowering_count: advances whenever an unspent allowance drops without a seal.
         delta: that of the allowances.
     """
 
-    resident_ids: list[str] = field(default_factory=list)
+    resident_ids: IdTable = field(default_factory=IdTable)
     public_keys: KeyTable = field(default_factory=KeyTable)
     columns: dict[str, NDArray[Any]] = field(
         default_factory=lambda: {name: np.zeros(0, dtype) for name, dtype in _COLUMN_TYPES.items()}
@@ -123,20 +129,18 @@ class ConsentTable:
     scopes: list[_Scope] = field(default_factory=list)
     tombstones: set[bytes] = field(default_factory=set)
     sample_seed: bytes = b""
-    moved_rows: dict[int, int] = field(default_factory=dict)
+    rosters: dict[int, NDArray[np.int32]] = field(default_factory=dict)
+    total_spent: int = 0
+    lowering_count: int = 0
     delta: float = 0.0
     links: LinkTable = field(default_factory=LinkTable)
     increases: IncreaseTable = field(default_factory=IncreaseTable)
 
     def __post_init__(self) -> None:
         self._scope_table = _ScopeTable(self.scopes, self["scope_index"])
-        self._rows_by_node: dict[int, dict[str, int]] = {}
-        node_indices, rows = self["node_index"].tolist(), list(range(len(self)))
-        if moved_rows := self.moved_rows:
-            rows = [*moved_rows, *(row for row in rows if row not in moved_rows)]
-            rows.sort(key=lambda row: moved_rows.get(row, row))
-        for row in rows:
-            self._rows_by_node.setdefault(node_indices[row], {})[self.resident_ids[row]] = row
+        self._roster_indexes = RosterIndexes(self.resident_ids)
+        self._node_runs: NodeRuns | None = None
+        self._min_expiry_ms = int(self["expires_at_ms"].min(initial=_NO_EXPIRY_MS))
         self._permissions: dict[DataUse, NDArray[np.bool_]] = {}
         self._has_fixed_folding = True
 
@@ -164,9 +168,25 @@ class ConsentTable:
         link = None if row is None else self.links.find_current_link(row)
         return link is not None and link.public_key != public_key
 
-    def get_roster(self, node_index: int) -> dict[str, int]:
-        """Return the resident index of each identifier of a node, in enrolment order."""
-        return self._rows_by_node.get(node_index, {})
+    def get_roster(self, node_index: int) -> Roster:
+        """It is valid until the next entry."""
+        return Roster(node_index, self.rosters.get(node_index, _NO_ROWS), self._roster_indexes)
+
+    def get_node_runs(self) -> NodeRuns:
+        self._node_runs = self._node_runs or NodeRuns(self["node_index"])
+        return self._node_runs
+
+    def flag_low_balances(self, rho_units: int) -> NDArray[np.bool_]:
+        """Return whose unspent allowance is below rho_units."""
+        allowance, spent, is_low = self["allowance"], self["spent"], np.empty(len(self), np.bool_)
+        for block in iterate_blocks(len(self)):
+            np.less(allowance[block] - spent[block], rho_units, out=is_low[block])
+        return is_low
+
+    def add_returned_charge(self, row: int, rho_units: int) -> None:
+        self["spent"][row] += rho_units
+        self.total_spent += rho_units
+        self.lowering_count += 1
 
     def get_rule(self, resident_index: int) -> Rule:
         scope = self._scope_table.scopes[self["scope_index"][resident_index]]
@@ -197,7 +217,8 @@ class ConsentTable:
             )
             self._permissions[use] = is_permitted.take(self["scope_index"])
         consent: NDArray[np.bool_] = self._permissions[use] & ~self["is_revoked"]
-        consent &= self["expires_at_ms"] > time_ms
+        if time_ms >= self._min_expiry_ms:
+            consent &= self["expires_at_ms"] > time_ms
         if use.sample != "all":
             consent &= self.compute_holdout() == (use.sample == "holdout")
         return consent
@@ -210,44 +231,38 @@ class ConsentTable:
     def enrol_residents(self, node_index: int, batch: ResidentsEnrolled) -> None:
         """Add a row for each new resident. A known key or identifier leaves its row unchanged."""
         validate_enrolment(batch)
-        roster = self._rows_by_node.setdefault(node_index, {})
-        first_row = len(self)
-        rule_indices: dict[bytes, int] = {}
-        tombstone_rows = []
+        taken_ids, first_row = self.get_roster(node_index).get_index(), len(self)
+        taken_keys = self.public_keys.select_known_keys(batch.public_keys)
+        if self.links.links:
+            taken_keys.update(x for x in batch.public_keys if self.links.find_row(x) is not None)
+        keys_by_id: dict[str, bytes] = {}
+        rows_by_rule: dict[int, list[int]] = {}
         for resident_id, public_key, rule_index in zip(
             batch.resident_ids, batch.public_keys, batch.rule_indices, strict=True
         ):
-            if (
-                resident_id in roster
-                or public_key in rule_indices
-                or self.find_resident(public_key) is not None
+            if not (
+                resident_id in taken_ids or resident_id in keys_by_id or public_key in taken_keys
             ):
-                continue
-            if public_key in self.tombstones:
-                tombstone_rows.append(len(self))
-            roster[resident_id] = len(self)
-            self.resident_ids.append(resident_id)
-            rule_indices[public_key] = rule_index
-        self.public_keys.append_keys(list(rule_indices))
+                rows_by_rule.setdefault(rule_index, []).append(first_row + len(keys_by_id))
+                keys_by_id[resident_id] = public_key
+                taken_keys.add(public_key)
+        self.resident_ids.append_ids(list(keys_by_id))
+        self.public_keys.append_keys(list(keys_by_id.values()))
         self._grow_columns()
         self._permissions.clear()
-        self["node_index"][first_row:] = node_index
+        self._extend_roster(node_index, np.arange(first_row, len(self), dtype=np.int32))
         self["version"][first_row:] = 1
-        self["is_revoked"][tombstone_rows] = True
-        for row, rule_index in enumerate(rule_indices.values(), first_row):
-            self._write_rule(row, batch.rules[rule_index], batch.allowances[rule_index])
+        for public_key in self.tombstones.intersection(keys_by_id.values()):
+            self["is_revoked"][self.find_resident(public_key)] = True
+        for rule_index, rows in rows_by_rule.items():
+            self._write_rule(rows, batch.rules[rule_index], batch.allowances[rule_index])
 
     def move_residents(self, rows: list[int], source_index: int, target_index: int) -> None:
         """Append rows to the roster of a node that lacks their identifiers. All else is kept."""
-        source, target = (
-            self.get_roster(source_index),
-            self._rows_by_node.setdefault(target_index, {}),
-        )
-        for row in rows:
-            target[self.resident_ids[row]] = source.pop(self.resident_ids[row])
-            self.moved_rows.pop(row, None)
-        self["node_index"][rows] = target_index
-        self.moved_rows.update(dict.fromkeys(rows, len(self)))
+        source_rows = self.get_roster(source_index).rows
+        self.rosters[source_index] = source_rows[~np.isin(source_rows, rows)]
+        self._roster_indexes.discard_index(source_index)
+        self._extend_roster(target_index, np.array(rows, np.int32))
 
     def revoke_consent(self, public_key: bytes) -> None:
         """Revoke unconditionally. An unknown key is remembered, in case it is enrolled later."""
@@ -282,7 +297,8 @@ class ConsentTable:
 
     def replace_rule(self, row: int, rule: Rule, allowance: int) -> None:
         self._scope_table.release_scope(int(self["scope_index"][row]))
-        self._write_rule(row, rule, allowance)
+        self.lowering_count += allowance < int(self["allowance"][row])
+        self._write_rule([row], rule, allowance)
         increase = None
         if rule.yearly_epsilon is not UNSET and rule.next_increase_at_ms is not UNSET:
             increase = Increase(rule.yearly_epsilon, rule.next_increase_at_ms)
@@ -302,23 +318,29 @@ class ConsentTable:
         )
         return row
 
-    def _write_rule(self, row: int, rule: Rule, allowance: int) -> None:
+    def _write_rule(self, rows: list[int], rule: Rule, allowance: int) -> None:
         scope = _Scope(rule.purposes, rule.institutions, rule.columns)
         for use, is_permitted in self._permissions.items():
-            is_permitted[row] = scope.permits_use(use, self._has_fixed_folding)
+            is_permitted[rows] = scope.permits_use(use, self._has_fixed_folding)
         columns = self.columns
-        columns["scope_index"][row] = self._scope_table.acquire_scope(scope)
-        columns["expires_at_ms"][row] = (
-            _NO_EXPIRY_MS if rule.expires_at_ms is None else rule.expires_at_ms
-        )
-        columns["epsilon_allowance"][row] = rule.epsilon_allowance
-        columns["allowance"][row] = allowance
+        columns["scope_index"][rows] = self._scope_table.acquire_scope(scope, len(rows))
+        expires_at_ms = _NO_EXPIRY_MS if rule.expires_at_ms is None else rule.expires_at_ms
+        self._min_expiry_ms = min(self._min_expiry_ms, expires_at_ms)
+        indices = np.array(rows)
+        columns["expires_at_ms"][indices] = expires_at_ms
+        columns["epsilon_allowance"][indices] = rule.epsilon_allowance
+        columns["allowance"][indices] = allowance
+
+    def _extend_roster(self, node_index: int, rows: NDArray[np.int32]) -> None:
+        self.rosters[node_index] = np.concatenate([self.get_roster(node_index).rows, rows])
+        self["node_index"][rows] = node_index
+        self._node_runs = None
 
     def _grow_columns(self) -> None:
-        if len(self) > len(self.columns["spent"]):
-            self.columns = {
-                name: extend_column(column, 2 * len(self)) for name, column in self.columns.items()
-            }
+        """The columns grow by different factors, so that one entry seldom copies more than one."""
+        for position, (name, column) in enumerate(self.columns.items()):
+            if len(self) > len(column):
+                self.columns[name] = extend_column(column, len(self) * (24 + position) // 16)
 
 
 def extend_column(column: NDArray[Any], row_count: int) -> NDArray[Any]:
@@ -328,6 +350,11 @@ def extend_column(column: NDArray[Any], row_count: int) -> NDArray[Any]:
     extended = np.zeros(row_count, column.dtype)  # np.pad would touch every page at once.
     extended[: len(column)] = column
     return extended
+
+
+def iterate_blocks(row_count: int) -> Iterator[slice]:
+    for start in range(0, row_count, _BLOCK_ROW_COUNT):
+        yield slice(start, min(start + _BLOCK_ROW_COUNT, row_count))
 
 
 def _validate_allowance(allowance: int) -> None:
@@ -342,8 +369,8 @@ def validate_enrolment(batch: ResidentsEnrolled) -> None:
     require(
         len(batch.resident_ids) == len(batch.public_keys) == len(batch.rule_indices)
         and len(batch.rules) == len(batch.allowances)
-        and all(len(public_key) == PUBLIC_KEY_SIZE for public_key in batch.public_keys)
-        and all(0 <= rule_index < len(batch.rules) for rule_index in batch.rule_indices),
+        and set(map(len, batch.public_keys)) <= {PUBLIC_KEY_SIZE}
+        and all(0 <= rule_index < len(batch.rules) for rule_index in set(batch.rule_indices)),
         ErrorCode.INVALID,
         "the enrolment's identifiers, keys and rules do not correspond",
     )

@@ -6,27 +6,28 @@ covers the unsealed queries for which the resident is eligible, whatever has cha
 """
 
 import functools
-from collections.abc import Callable, Collection, Iterator
+import weakref
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from choiceledger.ledger.cohorts import create_bitmap, create_flags
+from choiceledger.ledger.cohorts import create_bitmap
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
+from choiceledger.ledger.jobs.absences import ABSENT_STATUSES, Status
+from choiceledger.ledger.jobs.accounts import Field, Reservations
 from choiceledger.ledger.jobs.populations import Exclusions, exclude_residents
-from choiceledger.ledger.jobs.records import Job, Refusal
+from choiceledger.ledger.jobs.records import Job
 from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.residents.consent import ConsentTable, DataUse, extend_column
 
 # A job starts although other jobs hold this share of its residents, which costs it 0.5% in standard
 # error. With no tolerance, one resident of a small allowance would make all jobs run in turn.
 TOLERATED_LOSS_PERCENT = 1
-# Several passes over one block of the columns find it in the CPU cache.
-_BLOCK_ROW_COUNT = 2**14
 # Above this share of rows, gathering them for a few forecasts costs more than one pass over all.
-_DENSE_ROW_FRACTION = 1 / 32
+_DENSE_ROW_FRACTION = 1 / 8
 
 
 @dataclass(frozen=True)
@@ -72,35 +73,34 @@ class Balances:
 
     def __init__(self, consent: ConsentTable, jobs: list[Job]) -> None:
         self._consent = consent
-        self._jobs = jobs
-
-    @functools.cached_property
-    def unspent(self) -> NDArray[np.int64]:
-        unspent: NDArray[np.int64] = self._consent["allowance"] - self._consent["spent"]
-        return unspent
+        self._jobs = [job for job in jobs if not job.is_queued]
 
     @functools.cached_property
     def _unreserved(self) -> NDArray[np.int64]:
-        unreserved = self.unspent.copy()
+        unreserved: NDArray[np.int64] = self._consent["allowance"] - self._consent["spent"]
         for job in self._jobs:
-            unreserved[: len(job.reserved)] -= job.reserved
+            job.reservations.subtract_amounts(job.accounts, unreserved)
         return unreserved
 
-    def count_reserved(self, funded: NDArray[np.bool_], rho_units: int) -> int:
-        """Count the funded residents whose unreserved allowance is below rho_units."""
-        total_cost = rho_units + sum(map(_compute_max_reservation, self._jobs))
-        is_scarce = funded & (self.unspent < total_cost)
-        if _count(is_scarce) > _DENSE_ROW_FRACTION * len(funded):
-            return _count(is_scarce & (self._unreserved < rho_units))
-        return _count(self.compute_unreserved(np.flatnonzero(is_scarce)) < rho_units)
+    def flag_short(self, flags: NDArray[np.bool_], rho_units: int) -> NDArray[np.bool_]:
+        """Return those of flags whose unreserved allowance is below rho_units."""
+        total = rho_units + sum(x.reservations.compute_maximum(x.accounts) for x in self._jobs)
+        is_short = flags & self._consent.flag_low_balances(total)
+        if self._jobs and _count(is_short) > _DENSE_ROW_FRACTION * len(flags):
+            is_short &= self._unreserved < rho_units
+        elif self._jobs:
+            rows = np.flatnonzero(is_short)
+            is_short[rows] = self.compute_unreserved(rows) < rho_units
+        return is_short
 
     def compute_unreserved(self, rows: NDArray[np.intp]) -> NDArray[np.int64]:
         """Return the allowance of the sorted rows, less spending and the jobs' reservations."""
+        if len(rows) > _DENSE_ROW_FRACTION * len(self._consent):
+            return self._unreserved[rows]
         unreserved: NDArray[np.int64] = self._consent["allowance"][rows]
         unreserved -= self._consent["spent"][rows]
-        for job in self._jobs:
-            job_rows = rows[: np.searchsorted(rows, len(job.reserved))]
-            unreserved[: len(job_rows)] -= job.reserved[job_rows]
+        for job in self._jobs if len(rows) else ():
+            unreserved -= job.gather_reserved(rows)
         return unreserved
 
 
@@ -108,6 +108,8 @@ class Funding:
     def __init__(self, consent: ConsentTable, registry: NodeRegistry) -> None:
         self._consent = consent
         self._registry = registry
+        # By job, the consent table's lowering_count when it last reserved.
+        self._lowering_counts = weakref.WeakKeyDictionary[Job, int]()
 
     def forecast_cohort(
         self,
@@ -122,16 +124,20 @@ class Funding:
         excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
         consenting, exclusions = self._compute_consent(use, time_ms, excluded_nodes)
         if base_job:
-            consenting &= create_flags(base_job.population.last_members, len(consenting))
-        funded = consenting & (balances.unspent >= rho_units)
+            consenting &= base_job.population.unpack_last_members(len(consenting))
+        funded, is_short = consenting, balances.flag_short(consenting, rho_units)
+        if is_short.any():
+            funded = consenting & ~self._consent.flag_low_balances(rho_units)
         node_count, unreachable_count = self._registry.counted_node_count, 0
         if is_node_ready is not None:
             node_count = _count(is_node_ready)
-            unreachable_count = _count(funded & ~is_node_ready.take(self._consent["node_index"]))
+            unreachable_count = _count(
+                funded & self._consent.get_node_runs().expand_values(~is_node_ready)
+            )
         return CohortForecast(
             _count(consenting),
             _count(funded),
-            balances.count_reserved(funded, rho_units),
+            _count(funded & is_short),
             unreachable_count,
             exclusions.missing_column_count,
             max(1, node_count) / max(1, node_count - self._registry.collusion_bound),
@@ -143,9 +149,104 @@ class Funding:
     ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         """Reserve job.reserved_rho_units. Return who consents, and who of them is funded.
 
-        Recomputing this at every query follows consent and other jobs' releases. A
-        resident must fund the job's unsealed queries as well as query_rho_units.
+        Recomputing this at every query follows consent and other jobs' releases. A resident must
+        fund the job's unsealed queries as well as query_rho_units. Do not modify the results.
         """
+        consenting = self._update_members(job, time_ms)
+        job.extend_columns(len(consenting))
+        accounts, balances = job.accounts, Balances(self._consent, other_jobs)
+        is_full = consenting
+        if job.refused and job.rules.funds_whole_job:
+            is_full = consenting & ~accounts.is_refused  # A refusal is final.
+        funded, rows = is_full, self._list_unchecked_rows(job, is_full, balances)
+        amounts = np.zeros(0, np.int64)
+        if len(rows):
+            codes, unreserved = accounts.codes[rows], balances.compute_unreserved(rows)
+            costs = accounts.compute_costs(job.reserved_rho_units)[codes]
+            needed = accounts.compute_costs(job.unsealed_rho_units + query_rho_units)[codes]
+            is_funded = unreserved >= needed
+            if job.rules.funds_whole_job:
+                # The first charge needs the whole job to be funded.
+                is_funded &= (accounts.table[Field.USED, codes] > 0) | (unreserved >= costs)
+                unreserved *= is_funded
+            amounts, funded, is_full = np.clip(unreserved, 0, costs), is_full.copy(), is_full.copy()
+            funded[rows], is_full[rows] = is_funded, is_funded & (amounts == costs)
+            is_partial = ~is_full[rows] & (amounts > 0)
+            rows, amounts = rows[is_partial], amounts[is_partial]
+        rows, amounts = _cover_unsealed_queries(job, funded, rows, amounts)
+        job.reservations = Reservations(job.reserved_rho_units, is_full, rows, amounts)
+        self._lowering_counts[job] = self._consent.lowering_count
+        return consenting, funded
+
+    def charge_cohort(self, job: Job, statuses: NDArray[np.int8], rho_units: int) -> None:
+        """Charge the included residents for one query, and count the others' absences."""
+        accounts, reservations = job.accounts, job.reservations
+        accounts.set_statuses(statuses)
+        costs, cohort = accounts.compute_costs(rho_units), job.cohort
+        is_full, rows = reservations.is_full, reservations.partial_rows
+        if not job.rules.funds_whole_job:  # Absent residents kept their whole reservations.
+            rows, is_full = np.union1d(rows, np.flatnonzero(is_full & ~cohort)), is_full & cohort
+        amounts = job.gather_reserved(rows) - cohort[rows] * costs[accounts.codes[rows]]
+        # Giving the other codes an included one's cost spares corrections when all those agree.
+        is_included = accounts.table[Field.STATUS] == Status.INCLUDED
+        costs[~is_included] = costs[is_included.argmax()]
+        spent = self._consent["spent"][: len(cohort)]
+        self._consent.total_spent += accounts.add_values(spent, cohort, costs)
+        counted_statuses = ABSENT_STATUSES if job.rules.counts_all_absences else [Status.LATE]
+        accounts.record_query(rho_units, counted_statuses)
+        job.spent_rho_units += rho_units
+        if job.rules.funds_whole_job:
+            # What this query reserved from absent residents could make another job refuse them.
+            remaining_costs = accounts.compute_costs(job.reserved_rho_units)
+            amounts = np.minimum(amounts, remaining_costs[accounts.codes[rows]])
+        job.reservations = Reservations(job.reserved_rho_units, is_full, rows, amounts)
+
+    def limit_cost(self, job: Job, other_jobs: list[Job], cost: int, percent: int) -> int:
+        """Return the part of cost that percent of the job's funded members can still pay."""
+        row_count, balances = len(self._consent), Balances(self._consent, other_jobs)
+        members = self._flag_funded(job) & extend_column(job.population.members, row_count)
+        rank, is_short = (
+            _count(members) * (100 - percent) // 100,
+            balances.flag_short(members, cost),
+        )
+        if _count(is_short) <= rank:
+            return cost * bool(members.any())
+        unreserved = balances.compute_unreserved(np.flatnonzero(is_short))
+        unreserved.partition(rank)
+        return int(unreserved[rank])
+
+    def count_eligible_by_node(self, job: Job, time_ms: int | None = None) -> NDArray[np.intp]:
+        """Count those who consent at time_ms and were funded at the last reservation, or may join.
+
+        time_ms defaults to that of the job's latest step.
+        """
+        time_ms = job.updated_at_ms if time_ms is None else time_ms
+        consenting, _ = self._compute_job_consent(job, time_ms)
+        eligible = consenting & self._flag_funded(job)
+        is_member = extend_column(job.population.members, len(consenting))
+        if not job.admits_residents:
+            eligible &= is_member
+        elif job.rules.fixes_population:
+            rows = np.flatnonzero(consenting & ~is_member)
+            unspent = Balances(self._consent, []).compute_unreserved(rows)
+            eligible[rows] |= unspent >= _compute_remaining_cost(job)
+        else:  # Those who had paid could return.
+            is_charged = job.accounts.table[Field.USED].astype(np.bool_)[job.accounts.codes]
+            eligible |= consenting & extend_column(is_charged, len(consenting))
+        if job.refused:
+            eligible &= ~extend_column(job.accounts.is_refused, len(eligible))
+        return self._consent.get_node_runs().count_flags(eligible, len(self._registry.nodes))
+
+    def count_changes_since(self, base_job: Job, time_ms: int) -> int:
+        """Return the changed_count of a job on base_job, if all its members could still pay."""
+        excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
+        eligible, _ = self._compute_consent(base_job.use, time_ms, excluded_nodes)
+        population, nodes = base_job.population, self._consent.get_node_runs()
+        eligible &= population.unpack_last_members(len(eligible))
+        return population.count_later_changes(eligible, nodes, self._registry)
+
+    def _update_members(self, job: Job, time_ms: int) -> NDArray[np.bool_]:
+        """Return who consents and may take part, and count the others."""
         consenting, exclusions = self._compute_job_consent(job, time_ms)
         if job.rules.declares_moves:
             exclusions = self._count_nonmembers(job, consenting, exclusions)
@@ -161,83 +262,31 @@ class Funding:
         if job.rules.fixes_population:
             job.population.members = consenting
         job.consenting_count = _count(consenting)
-        job.extend_columns(len(consenting))
-        funded = consenting.copy()
-        if job.rules.funds_whole_job:
-            funded[np.asarray(job.refused.to_array(), np.intp)] = False  # A refusal is final.
-        allowance, spent = self._consent["allowance"], self._consent["spent"]
-        total_cost = sum(map(_compute_max_reservation, [job, *other_jobs]))
-        reserved, is_scarce = np.empty_like(spent), np.empty_like(funded)
-        for block in _iterate_blocks(len(funded)):
-            charge = _compute_charge(job, job.reserved_rho_units, block)
-            np.multiply(funded[block], charge, out=reserved[block])
-            is_scarce[block] = allowance[block] - spent[block] < total_cost
-        # Other jobs' columns are read only for the residents who cannot fund total_cost.
-        rows = np.flatnonzero(funded & is_scarce)
-        unreserved = Balances(self._consent, other_jobs).compute_unreserved(rows)
-        needed_charge = _compute_charge(job, job.unsealed_rho_units + query_rho_units, rows)
-        funded[rows] = unreserved >= needed_charge
-        if job.rules.funds_whole_job:
-            # The first charge needs the whole job to be funded.
-            funded[rows] &= (job.charged[rows] > 0) | (unreserved >= reserved[rows])
-            unreserved *= funded[rows]
-        reserved[rows] = np.clip(unreserved, 0, reserved[rows])
-        _cover_unsealed_queries(job, funded, reserved)
-        job.reserved = reserved
-        return consenting, funded
+        return consenting
 
-    def charge_cohort(self, job: Job, rho_units: int) -> None:
-        """Charge the members of job.cohort for one query."""
-        job.has_prepayments |= rho_units < job.minimum_charge_rho_units
-        job.spent_rho_units += rho_units
-        spent = self._consent["spent"][: len(job.cohort)]
-        for block in _iterate_blocks(len(job.cohort)):
-            cohort, reserved = job.cohort[block].astype(np.int64), job.reserved[block]
-            charge = cohort * _compute_charge(job, rho_units, block)
-            spent[block] += charge
-            job.charged[block] += charge
-            job.used[block] += cohort * rho_units if job.has_prepayments else charge
-            reserved -= charge
-            if job.rules.funds_whole_job:
-                # What this query reserved from absent residents could make another job refuse them.
-                remaining_charge = _compute_charge(job, job.reserved_rho_units, block)
-                np.minimum(reserved, remaining_charge, out=reserved)
+    def _list_unchecked_rows(
+        self, job: Job, flags: NDArray[np.bool_], balances: Balances
+    ) -> NDArray[np.intp]:
+        """Return those of flags who may be unable to reserve all of job.reserved_rho_units.
 
-    def compute_affordable_budget(self, job: Job, other_jobs: list[Job], percent: int) -> int:
-        """Return the most that job can still charge percent of its members who are not refused."""
-        is_funded = (job.reserved > 0) | (job.charged > 0)
-        members = create_bitmap(np.flatnonzero(job.population.members & is_funded)) - job.refused
-        rows = np.asarray(members.to_array(), np.intp)
-        unreserved = Balances(self._consent, other_jobs).compute_unreserved(rows)
-        rank = len(rows) * (100 - percent) // 100
-        return int(np.partition(unreserved, rank)[rank]) if len(rows) else 0
-
-    def count_changes_since(self, base_job: Job, time_ms: int) -> int:
-        """Return the changed_count of a job on base_job, if all its members could still pay."""
-        excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
-        eligible, _ = self._compute_consent(base_job.use, time_ms, excluded_nodes)
-        population, nodes = base_job.population, self._consent["node_index"]
-        eligible &= create_flags(population.last_members, len(eligible))
-        return population.count_later_changes(eligible, nodes, self._registry)
-
-    def count_eligible_by_node(self, job: Job, time_ms: int | None = None) -> NDArray[np.intp]:
-        """Count those who consent at time_ms and were funded at the last reservation, or may join.
-
-        time_ms defaults to that of the job's latest step.
+        By the invariant, a full reservation stays funded until it grows or an allowance drops.
         """
-        time_ms = job.updated_at_ms if time_ms is None else time_ms
-        consenting, _ = self._compute_job_consent(job, time_ms)
-        is_funded = (job.reserved > 0) | (job.charged[: len(job.reserved)] > 0)
-        eligible = consenting & extend_column(is_funded, len(consenting))
-        is_member = extend_column(job.population.members, len(consenting))
-        if not job.admits_residents:
-            eligible &= is_member
-        elif job.rules.fixes_population:
-            can_pay = Balances(self._consent, []).unspent >= _compute_remaining_cost(job)
-            eligible |= consenting & ~is_member & can_pay
-        eligible[np.asarray(job.refused.to_array(), np.intp)] = False
-        resident_nodes = self._consent["node_index"]
-        return np.bincount(resident_nodes[eligible], minlength=len(self._registry.nodes))
+        earlier = job.reservations
+        if (
+            self._lowering_counts.get(job) == self._consent.lowering_count
+            and 0 < job.reserved_rho_units <= earlier.rho_units
+        ):
+            return np.flatnonzero(flags > extend_column(earlier.is_full, len(flags)))
+        return np.flatnonzero(balances.flag_short(flags, _compute_remaining_cost(job)))
+
+    def _flag_funded(self, job: Job) -> NDArray[np.bool_]:
+        """Return who has a reservation, and is not refused."""
+        reservations, is_funded = job.reservations, np.zeros(len(self._consent), np.bool_)
+        is_funded[: len(reservations.is_full)] = reservations.is_full
+        is_funded[reservations.partial_rows] = True
+        if job.refused:
+            is_funded[: len(job.accounts.is_refused)] &= ~job.accounts.is_refused
+        return is_funded
 
     def _count_nonmembers(
         self, job: Job, consenting: NDArray[np.bool_], exclusions: Exclusions
@@ -251,9 +300,8 @@ class Funding:
         if job.admits_residents:
             return exclusions
         rows = np.flatnonzero(consenting & ~extend_column(population.members, len(consenting)))
-        count = _count(
-            np.isin(self._consent["node_index"][rows], list(population.columnless_nodes))
-        )
+        nodes = self._consent["node_index"][rows]
+        count = _count(np.isin(nodes, list(population.columnless_nodes))) if len(rows) else 0
         population.joined_count = len(rows) - count
         return exclusions._replace(missing_column_count=exclusions.missing_column_count + count)
 
@@ -269,57 +317,38 @@ class Funding:
         retaining_nodes: Collection[int] = (),
     ) -> tuple[NDArray[np.bool_], Exclusions]:
         """Return who consents and can be asked, and counts of the others who consent."""
-        consenting, nodes = self._consent.compute_consent(use, time_ms), self._consent["node_index"]
+        consenting, nodes = (
+            self._consent.compute_consent(use, time_ms),
+            self._consent.get_node_runs(),
+        )
         return consenting, exclude_residents(
             consenting, nodes, self._registry, use.column_names, excluded_nodes, retaining_nodes
         )
 
 
 def record_refusals(job: Job, is_refused: NDArray[np.bool_], index: int) -> None:
-    if newly_refused := create_bitmap(np.flatnonzero(is_refused)) - job.refused:
-        job.refused |= newly_refused
-        job.refusals.append((Refusal(index, _compute_remaining_cost(job)), newly_refused))
+    if len(rows := np.flatnonzero(is_refused > job.accounts.is_refused)):
+        job.refused |= create_bitmap(rows)
+        job.accounts.record_refusals(rows, index, _compute_remaining_cost(job))
+
+
+def _cover_unsealed_queries(
+    job: Job, funded: NDArray[np.bool_], rows: NDArray[np.intp], amounts: NDArray[np.int64]
+) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+    """Add to partial reservations what unsealed queries may charge those no longer funded."""
+    if not job.unsealed_queries:
+        return rows, amounts
+    is_eligible = functools.reduce(np.logical_or, (x.eligible for x in job.unsealed_queries))
+    lost_rows = np.flatnonzero(is_eligible > funded)
+    costs = job.accounts.compute_costs(job.unsealed_rho_units)[job.accounts.codes[lost_rows]]
+    kept_amounts = np.minimum(job.gather_reserved(lost_rows), costs)
+    rows, positions = np.unique(np.concatenate([lost_rows, rows]), return_index=True)
+    return rows, np.concatenate([kept_amounts, amounts])[positions]
 
 
 def _compute_remaining_cost(job: Job) -> int:
     """Return the most that the job may still charge any resident."""
     return max(job.reserved_rho_units, job.minimum_charge_rho_units)
-
-
-def _compute_max_reservation(job: Job) -> int:
-    """In format 1, a seal does not lower the reservations of absent residents."""
-    return _compute_remaining_cost(job) if job.rules.funds_whole_job else job.submission.rho_units
-
-
-def _cover_unsealed_queries(
-    job: Job, funded: NDArray[np.bool_], reserved: NDArray[np.int64]
-) -> None:
-    """Keep in reserved what unsealed queries may charge the residents who are no longer funded."""
-    if not job.unsealed_queries:
-        return
-    is_eligible = np.zeros_like(funded)
-    for query in job.unsealed_queries:
-        is_eligible[: len(query.eligible)] |= query.eligible
-    if len(rows := np.flatnonzero(is_eligible & ~funded)):
-        unsealed_charge = _compute_charge(job, job.unsealed_rho_units, rows)
-        reserved[rows] = np.minimum(job.reserved[rows], unsealed_charge)
-
-
-def _compute_charge(
-    job: Job, rho_units: int, rows: NDArray[np.intp] | slice
-) -> NDArray[np.int64] | np.int64:
-    """Return what further queries of rho_units cost each resident, given the minimum charge."""
-    if rho_units >= job.minimum_charge_rho_units and not job.has_prepayments:
-        return np.int64(rho_units)
-    charge = job.used[rows] + rho_units
-    np.maximum(charge, job.minimum_charge_rho_units, out=charge)
-    charge -= job.charged[rows]
-    return charge
-
-
-def _iterate_blocks(row_count: int) -> Iterator[slice]:
-    for start in range(0, row_count, _BLOCK_ROW_COUNT):
-        yield slice(start, start + _BLOCK_ROW_COUNT)
 
 
 def _count(mask: NDArray[np.bool_]) -> int:

@@ -89,7 +89,7 @@ def select_taken_ids(
 ) -> tuple[str, ...]:
     """Return those of resident_ids that are enrolled on the nodes or on their sources."""
     indices = node_indices.union(*(registry.nodes[each].source_indices for each in node_indices))
-    taken_ids = (consent.get_roster(index).keys() & resident_ids for index in indices)
+    taken_ids = (consent.get_roster(index).get_index().keys() & resident_ids for index in indices)
     return tuple(sorted(set[str]().union(*taken_ids)))
 
 
@@ -120,7 +120,7 @@ def get_revoked_node(registry: NodeRegistry, name: str) -> Node:
 
 def list_remaining_rows(consent: ConsentTable, registry: NodeRegistry, node: Node) -> BitMap:
     """Return the residents of node whose diaries it has not erased."""
-    return BitMap(consent.get_roster(node.index).values()) - BitMap(node.erased_indices)
+    return BitMap(consent.get_roster(node.index).rows.tolist()) - BitMap(node.erased_indices)
 
 
 def decode_source_rows(consent: ConsentTable, source: Node, resident_indices: bytes) -> BitMap:

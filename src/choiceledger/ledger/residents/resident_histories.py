@@ -97,8 +97,9 @@ class HistoryTable:
 
     def record_enrolment(self, public_keys: Iterable[bytes], index: int) -> None:
         """Apply what preceded the enrolment of public_keys."""
-        for public_key in public_keys:
-            if public_key in self._consent.tombstones:
+        tombstones, waiting = self._consent.tombstones, self.unenrolled_histories
+        for public_key in [each for each in public_keys if each in tombstones or each in waiting]:
+            if public_key in tombstones:
                 self.record_change(public_key, index)
             self.merge_histories(self.unenrolled_histories.pop(public_key, ()), index)
 
@@ -213,8 +214,9 @@ class HistoryTable:
             column = self.earlier_charges.get(vouch_number, np.zeros(0, np.int64))
             column = self.earlier_charges[vouch_number] = self._extend_column(column)
             self.returned_charges = self._extend_column(self.returned_charges)
-            for totals in (column, self.returned_charges, spent):
+            for totals in (column, self.returned_charges):
                 totals[row] += charge
+            self._consent.add_returned_charge(row, charge)
             self.last_charge_index = self.last_merge_index = index
 
     def _find_missing_changes(

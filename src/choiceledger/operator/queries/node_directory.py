@@ -369,7 +369,10 @@ class NodeDirectory:
         cached = self._padded_rosters.get(node_index)
         if cached is None or cached[0] != len(roster):
             padding = itertools.repeat(_PADDING_INDEX, -len(roster) % 8)
-            cached = len(roster), np.fromiter(itertools.chain(roster.values(), padding), np.intp)
+            cached = (
+                len(roster),
+                np.fromiter(itertools.chain(roster.rows.tolist(), padding), np.intp),
+            )
             self._padded_rosters[node_index] = cached
         return cached[1]
 

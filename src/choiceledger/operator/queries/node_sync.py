@@ -5,7 +5,6 @@ so that a flood of enrolments does not delay revocations.
 """
 
 import functools
-import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -167,7 +166,10 @@ class NodeSyncServer:
         roster, roster_start = state.consent.get_roster(node.index), 0
         if is_same_history:
             roster_start = min(max(0, request.roster_size), len(roster))
-        new_residents = _list_roster_page(roster, roster_start)
+        new_residents = [
+            (consent.resident_ids[row], row)
+            for row in roster.rows[roster_start:][:ROSTER_PAGE_SIZE].tolist()
+        ]
         rules, copy_rows = registry.rules, node.erased_copy_indices
         if is_same_history and request.erased_copy_count == len(copy_rows):
             copy_rows = ()
@@ -221,13 +223,6 @@ def _answer_lookup(
             if source.is_revoked and registry.rules.declares_moves
         ),
     )
-
-
-def _list_roster_page(roster: dict[str, int], start: int) -> list[tuple[str, int]]:
-    if len(roster) - start > ROSTER_PAGE_SIZE:
-        return list(itertools.islice(roster.items(), start, start + ROSTER_PAGE_SIZE))
-    # Reading from the end takes no time for the residents that the node knows.
-    return list(itertools.islice(reversed(roster.items()), len(roster) - start))[::-1]
 
 
 def _estimate_work_bytes(request: SyncRequest) -> int:
