@@ -108,7 +108,8 @@ def measure_node_memory(cluster, node_sizes):
 @click.option("--fits", "fit_count", default=1, help="The number of fits, back to back.")
 @click.option("--commands", "has_commands", is_flag=True, help="Then run command_times.py.")
 @click.option("--profile", "should_profile", is_flag=True)
-def main(preset, seed, idle_seconds, fit_count, has_commands, should_profile):
+@click.option("--nodes-per-process", default=1)
+def main(preset, seed, nodes_per_process, idle_seconds, fit_count, has_commands, should_profile):
     result, spec = {}, PRESETS[preset]
     with open_workspace() as workspace:
         population, directory = workspace.directory / "population", workspace.directory / "cluster"
@@ -117,6 +118,7 @@ def main(preset, seed, idle_seconds, fit_count, has_commands, should_profile):
         write_population(spec, seed, population)
         idle_bytes = psutil.virtual_memory().used
         command = ["local", "up", directory, "--population", population]
+        command += ["--nodes-per-process", nodes_per_process]
         command += ["--offline-fraction", OFFLINE_FRACTION]
         command += ["--revocations-per-hour", REVOCATIONS_PER_HOUR]
         result["up_seconds"] = time_command(workspace, *command)

@@ -140,3 +140,19 @@ def test_population_may_have_a_mapping_file(start_cluster, tmp_path):
     [*_, node] = start_cluster(population=population, operator_count=1).list_processes()
     exported = run_command("node", "export", node["directory"], "r0")
     assert exported.stdout.splitlines() == ["resident_id,choice,income", "r0,bus,"]
+
+
+def test_nodes_that_share_a_process_fit_and_restart_together(start_cluster, tmp_path):
+    population = write_small_population(tmp_path, resident_count=4000, node_count=5)
+    cluster = start_cluster("--nodes-per-process", 3, population=population, operator_count=1)
+
+    def list_node_pids():
+        return [each["pid"] for each in cluster.list_processes() if each["role"] == "node"]
+
+    pids = list_node_pids()
+    assert [pids.count(pid) for pid in pids] == [3, 3, 3, 2, 2]
+    psutil.Process(pids[0]).kill()
+    wait_until(lambda: list_node_pids().count(None) == 3)
+    assert len(cluster.start_processes()) == 3
+    job = cluster.fit_model()
+    assert (job["converged"], job["cohort_size"]) == (True, 4000)

@@ -90,3 +90,12 @@ def open_connection(
 
     role = Role(role_name) if role_name else None
     return Connection.from_config(load_config(config_path), role, operator_name)
+
+
+nodes_per_process_option = click.option(
+    "--nodes-per-process",
+    type=click.IntRange(1, 100),
+    default=1,
+    show_default=True,
+    help="Saves memory and time. The nodes of a process fail together, and do not pad.",
+)

@@ -9,6 +9,7 @@ import os
 import random
 import sys
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor
 from pathlib import Path
 from typing import Literal
 
@@ -34,7 +35,7 @@ from choiceledger.node.scoring.capacity import (
     save_fixed_capacity,
 )
 from choiceledger.node.scoring.known_answers import check_known_answers
-from choiceledger.node.scoring.padding import PaddedSource, PaddingContext
+from choiceledger.node.scoring.padding import PaddedSource, PaddingContext, sum_without_padding
 from choiceledger.node.scoring.scorer import Scorer, SliceAccumulator
 from choiceledger.node.scoring.shards import ShardPool, compute_shard_count
 from choiceledger.node.scoring.warm_up import preload_node, warm_up_thread
@@ -89,7 +90,9 @@ class _NodeDriver:
         trip_capacity: int | None,
         core_share: float,
         is_simulated: bool,
+        shared_executor: Executor | None = None,
     ) -> None:
+        self._is_padded = shared_executor is None
         self._padding_context = PaddingContext(consumes_cpu=not is_simulated)
         self._presence_path = directory / PRESENCE_FILE_NAME
         self._directory = directory
@@ -140,7 +143,11 @@ class _NodeDriver:
             self._create_summer, sample_checked_noise, shards, self._agreement.record_sum
         )
         self.worker = ScoringWorker(
-            self._core, scorer, self._padding_context.cancellation, self._list_import_counters
+            self._core,
+            scorer,
+            self._padding_context.cancellation,
+            self._list_import_counters,
+            shared_executor,
         )
 
     def tick(self) -> None:
@@ -361,6 +368,8 @@ class _NodeDriver:
     ) -> SliceAccumulator:
         check_known_answers(decode_task(job.task))
         create_source = functools.partial(_create_source, job)
+        if not self._is_padded:
+            return functools.partial(sum_without_padding, create_source(diaries), diaries.offsets)
         trip_capacity, context = self._compute_capacity(diaries), self._padding_context
         work = msgspec.msgpack.encode((job.task, job.constraints, list(diaries.columns)))
         work_id = hashlib.sha256(work).digest()
@@ -420,6 +429,7 @@ async def run_node(
     trip_capacity: int | None = None,
     core_share: float = 1.0,
     is_simulated: bool = False,
+    shared_executor: Executor | None = None,
 ) -> None:
     """Run until cancelled.
 
@@ -427,6 +437,7 @@ async def run_node(
     Its answers take as long as trip_capacity trips would; see `FixedCapacity` for the default.
     Its shards use at most core_share of the machine's cores. If is_simulated, whoever can time the
     node also holds its diaries, so its capacity follows the store and its padding only sleeps.
+    Simulated nodes of one process compute on the one thread of shared_executor, without padding.
     """
     credentials = Credentials.load(directory, Role.NODE)
     addresses = list(relay_addresses or credentials.relay_addresses)
@@ -439,7 +450,13 @@ async def run_node(
         retain_freed_memory()
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         driver = _NodeDriver(
-            directory, credentials, presence, trip_capacity, core_share, is_simulated
+            directory,
+            credentials,
+            presence,
+            trip_capacity,
+            core_share,
+            is_simulated,
+            shared_executor,
         )
         if not driver.shards:
             await driver.worker.call_in_thread(warm_up_thread)

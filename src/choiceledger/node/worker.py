@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Collection, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import NamedTuple, NoReturn, TypeVar
 
 import numpy as np
@@ -48,6 +48,7 @@ class ScoringWorker:
         scorer: Scorer,
         cancellation: Cancellation | None = None,
         list_import_counters: Callable[[], Collection[int]] | None = None,
+        executor: Executor | None = None,
     ) -> None:
         """list_import_counters returns those of the stores that queries may read."""
         self._list_import_counters = list_import_counters or (lambda: [core.import_counter])
@@ -55,7 +56,7 @@ class ScoringWorker:
         self._running_task: ScoringTask | None = None
         self._core = core
         self._scorer = scorer
-        self._executor = ThreadPoolExecutor(1)
+        self._executor = executor or ThreadPoolExecutor(1)
         self._queue = InstitutionQueue(core.get_institution)
         self._computations: dict[str, _Computation] = {}
         self._anticipation_ends_ms: dict[str, float] = {}

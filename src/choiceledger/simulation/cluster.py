@@ -79,6 +79,10 @@ class Workload(msgspec.Struct, frozen=True):
     """The simulated residents and nodes, and their behaviour.
 
     frozen_probabilities replace frozen_fraction for the nodes that they name.
+
+    A nodes_per_process above 1 saves memory and CPU time. It is off by default because such nodes
+    fail together, and do not pad; use it when a population does not fit the machine otherwise.
+    See journal/nodes-per-process.md.
     """
 
     population_directory: str
@@ -88,6 +92,7 @@ class Workload(msgspec.Struct, frozen=True):
     frozen_fraction: float = 0.0
     link_profile: str = "loopback"
     frozen_probabilities: dict[str, float] = {}
+    nodes_per_process: int = 1
 
     def get_frozen_probability(self, name: str) -> float:
         return self.frozen_probabilities.get(name, self.frozen_fraction)

@@ -50,7 +50,11 @@ class DemoResult(msgspec.Struct, frozen=True):
 
 
 def run_demo(
-    preset: str, seed: int, iteration_count: int | None, report_progress: Callable[[str], None]
+    preset: str,
+    seed: int,
+    iteration_count: int | None,
+    report_progress: Callable[[str], None],
+    nodes_per_process: int = 1,
 ) -> DemoResult:
     spec = PRESETS[preset]
     phase_seconds: dict[str, float] = {}
@@ -71,6 +75,7 @@ def run_demo(
             _run_command(workspace, command, report_progress)
         with time_phase("up", "Starting the cluster"):
             command = ["local", "up", cluster, "--population", population]
+            command += ["--nodes-per-process", nodes_per_process]
             command += ["--offline-fraction", OFFLINE_FRACTION]
             command += ["--revocations-per-hour", REVOCATIONS_PER_HOUR]
             _run_command(workspace, command, report_progress)

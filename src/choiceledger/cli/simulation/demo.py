@@ -5,7 +5,12 @@ from typing import TYPE_CHECKING
 import click
 
 from choiceledger.cli.interrupts import interrupt_on_termination
-from choiceledger.cli.options import json_option, print_progress, print_result
+from choiceledger.cli.options import (
+    json_option,
+    nodes_per_process_option,
+    print_progress,
+    print_result,
+)
 
 if TYPE_CHECKING:
     from choiceledger.simulation.demo import DemoResult
@@ -24,15 +29,18 @@ if TYPE_CHECKING:
     type=click.IntRange(min=1),
     help="Run exactly this many steps.  [default: until done]",
 )
+@nodes_per_process_option
 @json_option
 @interrupt_on_termination()
-def demo_command(preset: str, seed: int, iteration_count: int | None, as_json: bool) -> None:
+def demo_command(
+    preset: str, seed: int, iteration_count: int | None, nodes_per_process: int, as_json: bool
+) -> None:
     """Fit a synthetic population on a temporary local cluster."""
     import msgspec
 
     from choiceledger.simulation.demo import run_demo
 
-    result = run_demo(preset, seed, iteration_count, print_progress)
+    result = run_demo(preset, seed, iteration_count, print_progress, nodes_per_process)
     document = {
         **msgspec.to_builtins(result.job),
         "truth": result.truth,

@@ -6,7 +6,13 @@ from pathlib import Path
 import click
 
 from choiceledger.cli.interrupts import interrupt_on_termination
-from choiceledger.cli.options import FiniteRange, json_option, print_progress, print_result
+from choiceledger.cli.options import (
+    FiniteRange,
+    json_option,
+    nodes_per_process_option,
+    print_progress,
+    print_result,
+)
 from choiceledger.simulation.local.link_profiles import LINK_PROFILES
 
 _cluster_argument = click.argument(
@@ -58,6 +64,7 @@ def local_command() -> None:
     show_default=True,
     help="The delay, loss and bandwidth between the nodes and the relays.",
 )
+@nodes_per_process_option
 @json_option
 @interrupt_on_termination()
 def up_command(
@@ -68,6 +75,7 @@ def up_command(
     revocations_per_hour: float,
     frozen_fraction: float,
     link_profile: str,
+    nodes_per_process: int,
     as_json: bool,
 ) -> None:
     """Create a cluster, start it in the background and enrol the population."""
@@ -82,6 +90,7 @@ def up_command(
         print_progress,
         frozen_fraction,
         link_profile,
+        nodes_per_process,
     )
     resident_count = cluster.workload.resident_count
     print_result(

@@ -150,6 +150,21 @@ def sum_vectors_with_checksum(
     return _BatchSummer(plan).sum_vectors(source, rows, weighting)
 
 
+def sum_without_padding(
+    source: "VectorSource",
+    offsets: NDArray[np.int64],
+    plan: QueryPlan,
+    rows: NDArray[np.int64],
+    weighting: Weighting | None,
+) -> Iterator[NDArray[np.int64]]:
+    """Yield the one slice of a simulated node that shares its process."""
+    [ordered], transaction = _divide_rows(rows, np.diff(offsets), 1), Transaction()
+    with transaction.collect_updates():
+        total = sum_vectors_with_checksum(source, plan, ordered, weighting)
+    transaction.commit_updates()
+    yield total
+
+
 class PaddedSource:
     """One job's state on a node, or on one of its shard_count shards.
 

@@ -63,6 +63,7 @@ def launch_cluster(
     report_progress: ReportProgress,
     frozen_fraction: float = 0.0,
     link_profile: str = "loopback",
+    nodes_per_process: int = 1,
 ) -> Cluster:
     """Create and start a cluster, and return once every resident is enrolled.
 
@@ -81,7 +82,10 @@ def launch_cluster(
         frozen_fraction,
         link_profile,
         read_frozen_probabilities(population_directory, [node.name for node in nodes]),
+        nodes_per_process,
     )
+    if nodes_per_process > 1 and (frozen_fraction or any(workload.frozen_probabilities.values())):
+        raise ClusterError("nodes that freeze need a process each; omit --nodes-per-process")
     directory.mkdir(parents=True, exist_ok=True)
     with lock_directory(directory), contextlib.ExitStack() as rollback:
         require_unused_directory(directory)

@@ -5,10 +5,12 @@ standard input until end of file, forks those nodes and exits. It is a separate 
 forking is safe only without threads, and importing diaries starts some.
 """
 
+import asyncio
 import codecs
 import gc
 import os
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -40,15 +42,17 @@ def _preload_transport(cluster: Cluster) -> None:
     codecs.lookup("idna")
 
 
-def _fork_nodes(cluster: Cluster, names: list[str]) -> str | None:
-    """Return a node's name in that node's process, and None in the parent."""
+def _fork_nodes(cluster: Cluster, names: list[str]) -> list[str]:
+    """Return the names of a process's nodes in that process, and none in the parent."""
     gc.collect()
     gc.freeze()  # Otherwise a child's first collection copies every shared page.
-    for name in names:
+    size = cluster.workload.nodes_per_process
+    for start in range(0, len(names), size):
         if (pid := os.fork()) == 0:
-            return name
-        cluster.get_pid_file(name).record_process(pid)
-    return None
+            return names[start : start + size]
+        for name in names[start : start + size]:
+            cluster.get_pid_file(name).record_process(pid)
+    return []
 
 
 def _load_presence_model(cluster: Cluster, name: str) -> PresenceModel | ChoiceLedgerError:
@@ -62,24 +66,34 @@ def _load_presence_model(cluster: Cluster, name: str) -> PresenceModel | ChoiceL
         return ChoiceLedgerError(f"{path} is damaged ({error}); {advice}")
 
 
-def _run_forked_node(
-    cluster: Cluster,
-    name: str,
-    relay_addresses: list[str],
-    model: PresenceModel | ChoiceLedgerError,
-    core_share: float,
-) -> None:
+def _redirect_output(cluster: Cluster, name: str) -> None:
     with cluster.get_log_path(name).open("ab") as log:
         os.dup2(log.fileno(), sys.stdout.fileno())
         os.dup2(log.fileno(), sys.stderr.fileno())
-    if isinstance(model, ChoiceLedgerError):
-        raise model
-    os.nice(_NODE_NICENESS)
-    directory = cluster.get_data_directory(name)
-    presence = model.sample_presence
-    run_process(
-        run_node(directory, relay_addresses, presence, core_share=core_share, is_simulated=True)
-    )
+
+
+async def _run_nodes(
+    cluster: Cluster,
+    indices: dict[str, int],
+    models: dict[str, PresenceModel | ChoiceLedgerError],
+    core_share: float,
+) -> None:
+    """Run the nodes that indices names. Those that share a process have no shards."""
+    executor = ThreadPoolExecutor(1) if cluster.workload.nodes_per_process > 1 else None
+    runs = []
+    for name, index in indices.items():
+        if isinstance(model := models[name], ChoiceLedgerError):
+            raise model
+        run = run_node(
+            cluster.get_data_directory(name),
+            _list_relay_addresses(cluster, index),
+            model.sample_presence,
+            core_share=0 if executor else core_share,
+            is_simulated=True,
+            shared_executor=executor,
+        )
+        runs.append(run)
+    await asyncio.gather(*runs)
 
 
 def _list_relay_addresses(cluster: Cluster, node_index: int) -> list[str]:
@@ -99,10 +113,12 @@ def _run_launcher(cluster: Cluster) -> None:
     names = sys.stdin.read().split()
     # Code that runs only before the fork copies no pages in the nodes.
     models = {name: _load_presence_model(cluster, name) for name in names}
-    if name := _fork_nodes(cluster, names):
+    if own_names := _fork_nodes(cluster, names):
+        _redirect_output(cluster, own_names[0])
+        os.nice(_NODE_NICENESS)
         core_share = min(_MAX_CORE_SHARE_RATIO / len(names), 1)
-        relay_addresses = _list_relay_addresses(cluster, indices[name])
-        _run_forked_node(cluster, name, relay_addresses, models[name], core_share)
+        own_indices = {name: indices[name] for name in own_names}
+        run_process(_run_nodes(cluster, own_indices, models, core_share))
         os._exit(0)  # Finalizing the interpreter would copy every shared page.
 
 
