@@ -26,7 +26,8 @@ RECOVERY_SECONDS, FREEZE_SECONDS = 30, 15
 
 def start_cluster(workspace, node_count):
     population, directory = workspace.directory / "population", workspace.directory / "cluster"
-    sizes = "--residents", 20 * node_count, "--node-count", node_count, "--largest-node-ratio", 1
+    resident_count = max(20 * node_count, 6400)  # Fewer would be a small consortium.
+    sizes = "--residents", resident_count, "--node-count", node_count, "--largest-node-ratio", 1
     time_command(workspace, "synth", "--preset", "town", "--output", population, *sizes)
     with (
         mock.patch.object(cluster_module, "_NODES_PER_RELAY", max(node_count // RELAY_COUNT, 1)),
