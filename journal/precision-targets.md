@@ -23,7 +23,8 @@ Swissmetro with 200,000 residents, precision 1.5 and a cap of epsilon 3 (rho 0.1
 | Stop once two rounds need 1.5 times the cap; the budget may triple each round | 33 of 40. Five stopped with under 0.01 spent, at 3 to 8 times the non-private error | 0.066 |
 | Stop only after a twelfth of the cap; the budget is at most three times what is *spent* | 30 of 30 | 0.056 |
 
-The bias bound of a hidden tail falls faster than the noise, so an early round overstates the need many times.
+The bias bound of a hidden tail falls faster than the noise, so an early round overstates the need many times. A tester still saw a search and a latent class fit stop at 6 and 8 times the non-private error, where the cap bought about 2.
+The stop now counts only the scores' privacy noise, and not the bias bound or the extrapolation. So it errs toward spending the cap. It also no longer applies after a third of the cap: London's nest had stopped at two thirds, without a result.
 
 **A coefficient of an attribute that is always 0** cost 55 times an ordinary fit. Its Hessian is never resolved, so the scores got 18% of each round, and two doublings for convergence followed. The budget is now at most four times the scores' need
 if only part of the Hessian is unresolved, and a parameter without a unit gets no doubling. A first version applied that limit always, and stopped noisy fits and extensions after a departure a third short.

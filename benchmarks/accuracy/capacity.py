@@ -16,7 +16,6 @@ import collections
 import contextlib
 from concurrent.futures import Executor, ProcessPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import click
@@ -57,7 +56,6 @@ class Trial:
     epsilon: float
     extended_precision: float | None
     shard_count: int
-    pooled_directory: Path
 
 
 def create_extension(task: FitTask, result: HarnessResult, precision: float | None) -> FitTask:
@@ -157,19 +155,16 @@ def run_trial(trial: Trial) -> list[dict[str, Any]]:
     with contextlib.ExitStack() as stack:
         executors = [stack.enter_context(ProcessPoolExecutor(1)) for _ in range(trial.shard_count)]
         nodes = ShardedNodes(trial, task, executors)
-        if not (path := trial.pooled_directory / f"{trial.case}-{trial.seed}.npy").exists():
-            path.parent.mkdir(parents=True, exist_ok=True)
-            if spec.resident_count >= _MIN_ONE_STEP_COUNT:
-                np.save(path, nodes.fit_one_step(model, rows, truth))
-            else:
-                diaries = generate_population(spec, trial.seed)[1]
-                pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=1)
-                np.save(path, [pooled.estimates, pooled.standard_errors])
+        if spec.resident_count >= _MIN_ONE_STEP_COUNT:
+            optimum, errors = nodes.fit_one_step(model, rows, truth)
+        else:
+            diaries = generate_population(spec, trial.seed)[1]
+            pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=1)
+            optimum, errors = pooled.estimates, pooled.standard_errors
         results = [run_job(task, nodes, trial.epsilon, trial.seed, rows=rows)]
         if precision := trial.extended_precision:
             task = create_extension(task, results[0], precision)
             results.append(run_job(task, nodes, trial.epsilon, trial.seed + 10**6, rows=rows))
-    optimum, errors = np.load(path)
     return [
         {
             "converged": result.estimate.converged,
@@ -215,7 +210,6 @@ def summarize_records(records: list[dict[str, Any]]) -> str:
 @click.option("--precision", default=1.5, help="0 spends the whole epsilon.")
 @click.option("--epsilon", default=3.0, help="The cap.")
 @click.option("--extend", "extended_precision", type=float, help="Then extend to this precision.")
-@click.option("--pooled", "pooled_directory", type=Path, default="pooled-cache")
 def main(cases, seed_count, first_seed, precision, **settings) -> None:
     warm_up()
     core_count = len(os.sched_getaffinity(0))

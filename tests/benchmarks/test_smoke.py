@@ -12,10 +12,12 @@ ONE_SEED = "--seeds 1 --processes 1"
 ARGUMENTS = {
     "accuracy.absence": "--residents 4000 --nodes 8 --seeds 1 --task table --epsilon 4",
     "accuracy.analyses": f"--residents 2000 --epsilon 8 {ONE_SEED} one_trip",
+    "accuracy.capacity": "small --precision 2 --extend 1.8",
     "accuracy.comparison_calibration": "--seeds 2 --processes 1",
     "accuracy.drift": "--steps 3",
     "accuracy.families": f"--residents 2000 --epsilon 8 {ONE_SEED} nested",
     "accuracy.fits": f"--iterations 8 {ONE_SEED} small",
+    "accuracy.late_changes": "tenth --seeds 1 --steps 1",
     "accuracy.nonlinear_models": f"--residents 2000 {ONE_SEED}",
     "accuracy.random_models": ONE_SEED,
     "accuracy.slow_node_cutoff": "--seeds 2 --processes 1",

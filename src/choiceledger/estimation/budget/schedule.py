@@ -24,9 +24,9 @@ LAST_MOVE_ATTEMPT_COUNT = 8
 _RESERVE_VARIANCE_FRACTION, _MAX_RESERVE_FRACTION = 0.04, 1 / 4
 # With a target precision, the budget is at most this multiple of what is spent.
 MAX_BUDGET_GROWTH = 3.0
-# A need of the first multiple of the cap ends a fit whose spending is within these fractions of the
-# cap. Earlier, the allowance for a hidden tail overstates the need. Later, little would be saved.
-_UNAFFORDABLE_RATIO, _DECIDING_FRACTIONS = 1.5, (1 / 12, 1 / 3)
+# A fit that cannot reach its precision stops while its spending is within these fractions of the
+# cap. Earlier, the need is too uncertain. Later, little would be saved.
+_DECIDING_FRACTIONS = 1 / 12, 1 / 3
 _MAX_OVERHEAD_RATIO = 4
 
 
@@ -46,7 +46,7 @@ class EstimationSchedule:
     ) -> None:
         """earlier_units is the worth of the earlier rounds that these will be pooled with."""
         self._session, self._first_units = session, session.remaining_units
-        self._first_budget = session.context.rho_units
+        self._first_budget, self._is_unaffordable = session.context.rho_units, False
         self._useful_units, self._reserve_units, self._needed_budget = math.inf, 0.0, 0.0
         self._first_spent_units, self._earlier_units = session.spent_units, earlier_units
         # The separation test and the last move each need an iteration.
@@ -147,7 +147,9 @@ class EstimationSchedule:
         """
         session, earlier_need = self._session, self._needed_budget
         self._needed_budget = compute_needed_budget(session, inference, precision, allocation)
-        if is_unaffordable(session, min(earlier_need, self._needed_budget)):
+        was_unaffordable = self._is_unaffordable
+        self._is_unaffordable = is_unaffordable(session, inference, precision)
+        if was_unaffordable and self._is_unaffordable:
             return False
         need = min(earlier_need or math.inf, self._needed_budget)
         need = min(need, MAX_BUDGET_GROWTH * session.spent_units)
@@ -157,10 +159,15 @@ class EstimationSchedule:
         return True
 
 
-def is_unaffordable(session: FitSession, needed_budget: float) -> bool:
+def is_unaffordable(session: FitSession, inference: Inference, precision: float) -> bool:
+    """Only the scores' privacy noise counts. The other errors may vanish with the next round."""
     lower, upper = _DECIDING_FRACTIONS
-    is_deciding = lower < session.spent_units / session.cap_units < upper
-    return is_deciding and needed_budget > _UNAFFORDABLE_RATIO * session.cap_units
+    if not lower < session.spent_units / session.cap_units < upper:
+        return False
+    score = inference.derivatives.score
+    variance = inference.noise_ratio**2 * score.mean.directional_noise[1] ** 2 / score.variance
+    units = targets.compute_score_units(session, inference) * variance / (precision**2 - 1)
+    return bool(units > session.cap_units)
 
 
 def compute_needed_budget(

@@ -33,7 +33,7 @@ def prepare_repetition(session: FitSession, scales: Scales, estimation: Estimati
     if not precision or session.available_units < _MIN_ROUND_FRACTION * spent_units:
         return False
     need = compute_needed_budget(session, inference, precision, Allocation())
-    if is_unaffordable(session, need):
+    if is_unaffordable(session, inference, precision):
         return False
     estimate = estimation.estimate
     is_failed = np.array([error is None for error in estimate.standard_errors])
