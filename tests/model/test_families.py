@@ -151,6 +151,20 @@ def test_gradient_program_matches_differences_despite_undefined_unavailable_term
     np.testing.assert_allclose(values[:, 1:], (above - below) / 2e-6, rtol=1e-6, atol=1e-6)
 
 
+def test_probes_of_a_mixed_box_cox_model_agree_with_their_anchor():
+    """The anchor's program is differentiable, and has another formula than the probes'."""
+    family = replace(
+        FAMILIES["box_cox"],
+        generating_values={"b_cost": -0.4, "b_time.mean": -0.3, "b_time.sd": 0.1, "power": 0.4},
+        tables={"b_time": '{ distribution = "normal" }'},
+    )
+    diaries = family.generate_diaries([3, 130])
+    for power in (0.0, 1e-9, 0.003, 0.4, -2.0):
+        candidates = [np.append(family.truth[:-1], power)] * 2
+        result = score_candidates(family.model, diaries, candidates, anchors=[0, 0])
+        np.testing.assert_allclose(result.differences, 0, atol=1e-8)
+
+
 def test_retained_lattice_removes_the_bias_of_few_draws():
     family = FAMILIES["correlated"]
     diaries, copy_count = family.generate_diaries([130]), 4000

@@ -39,6 +39,10 @@ def _fit_polynomial(function: Callable[[Array], Array], degree: int, *domain: fl
 
 # exp(0) is exactly 1, so an alternative without a rival has a probability of exactly 1.
 _EXP_COEFFICIENTS = [1.0, *_fit_polynomial(np.exp, 9, -math.log(2) / 2, math.log(2) / 2)[1:]]
+# expm1(x) / x, likewise.
+_EXPM1_COEFFICIENTS = _fit_polynomial(
+    lambda x: np.expm1(x) / x, 9, -math.log(2) / 2, math.log(2) / 2
+)
 # log((1 + s) / (1 - s)) / s, by the powers of s * s, for |s| <= 1 / 3.
 _LOG_COEFFICIENTS = _fit_polynomial(lambda x: 2 * np.arctanh(np.sqrt(x)) / np.sqrt(x), 7, 0, 1 / 9)
 
@@ -76,22 +80,38 @@ def _emit_polynomial(builder: Any, argument: Any, coefficients: list[float]) -> 
     return result
 
 
-def _emit_exp(builder: Any, exponent: Any, sign: float = 1.0) -> Any:
-    """Return exp(sign * exponent), for an exponent within _MAX_EXPONENT of zero, or NaN."""
+def _emit_range_reduction(builder: Any, exponent: Any, sign: float) -> tuple[Any, Any]:
+    """Return remainder and power, with exp(sign * exponent) = exp(sign * remainder) * power."""
     # Adding 1.5 * 2**52 rounds to an integer, and 1023 makes its low bits a float64 exponent.
     bias = _FLOATS(1.5 * 2**52 + 1023)
     biased = _emit_fma(builder, exponent, _FLOATS(sign / math.log(2)), bias)
     remainder = _emit_fma(
         builder, builder.fsub(biased, bias), _FLOATS(-sign * math.log(2)), exponent
     )
-    coefficients = [item * sign**power for power, item in enumerate(_EXP_COEFFICIENTS)]
     power = builder.bitcast(builder.shl(builder.bitcast(biased, _INTEGERS), _INTEGERS(52)), _FLOATS)
+    return remainder, power
+
+
+def _emit_exp(builder: Any, exponent: Any, sign: float = 1.0) -> Any:
+    """Return exp(sign * exponent), for an exponent within _MAX_EXPONENT of zero, or NaN."""
+    remainder, power = _emit_range_reduction(builder, exponent, sign)
+    coefficients = [item * sign**order for order, item in enumerate(_EXP_COEFFICIENTS)]
     return builder.fmul(_emit_polynomial(builder, remainder, coefficients), power)
 
 
+def _emit_bounded(builder: Any, exponent: Any) -> Any:
+    exponent = _emit_minimum(builder, _FLOATS(_MAX_EXPONENT), exponent)
+    return _emit_maximum(builder, _FLOATS(-_MAX_EXPONENT), exponent)
+
+
 def _emit_exp_difference(builder: Any, left: Any, right: Any) -> Any:
-    exponent = _emit_minimum(builder, _FLOATS(_MAX_EXPONENT), builder.fsub(left, right))
-    return _emit_exp(builder, _emit_maximum(builder, _FLOATS(-_MAX_EXPONENT), exponent))
+    return _emit_exp(builder, _emit_bounded(builder, builder.fsub(left, right)))
+
+
+def _emit_expm1(builder: Any, exponent: Any) -> Any:
+    remainder, power = _emit_range_reduction(builder, _emit_bounded(builder, exponent), 1.0)
+    excess = builder.fmul(remainder, _emit_polynomial(builder, remainder, _EXPM1_COEFFICIENTS))
+    return _emit_fma(builder, excess, power, builder.fsub(power, _FLOATS(1.0)))
 
 
 def _emit_log1p(builder: Any, value: Any, addend: Any) -> Any:
@@ -130,6 +150,7 @@ _EMITTERS: dict[Opcode, tuple[str, Callable[..., Any]]] = {
     Opcode.MAXIMUM: ("ab", _emit_maximum),
     Opcode.SQRT: ("a", lambda builder, a: _emit_intrinsic(builder, "sqrt", a)),
     Opcode.EXP_DIFFERENCE: ("ab", _emit_exp_difference),
+    Opcode.EXPM1: ("a", _emit_expm1),
     Opcode.LOG: ("a", _emit_log),
     Opcode.LOGADDEXP: ("ab", _emit_logaddexp),
     Opcode.SELECT: ("abc", _emit_selection),

@@ -66,13 +66,15 @@ class Programs(NamedTuple):
 @lru_cache(maxsize=4)
 @count_as_fixed_cost()
 def build_programs(model: Model) -> Programs:
-    builder = _TermBuilder(model)
-    graph, points = builder.graph, [builder.load_point(index) for index in range(2)]
-    terms = [builder.compute_term(point) for point in points]
-    totals = [graph.sum_over_trips(term) for term in terms]
-    derivatives = graph.differentiate_sum(terms[0], [*points[0], *builder.parameters])
-    results = totals[:1], totals, [totals[0], *derivatives]
-    return Programs(*(assemble_program(graph, item) for item in results))
+    builder = _TermBuilder(model, Graph(is_differentiable=False))
+    terms = [builder.compute_term(builder.load_point(index)) for index in range(2)]
+    totals = [builder.graph.sum_over_trips(term) for term in terms]
+    value, pair = (assemble_program(builder.graph, item) for item in (totals[:1], totals))
+    builder = _TermBuilder(model, graph := Graph())
+    term = builder.compute_term(point := builder.load_point(0))
+    results = [graph.sum_over_trips(term)]
+    results += graph.differentiate_sum(term, [*point, *builder.parameters])
+    return Programs(value, pair, assemble_program(graph, results))
 
 
 @cache
@@ -98,8 +100,8 @@ def build_factor_program(size: int) -> Program:
 
 
 class _TermBuilder:
-    def __init__(self, model: Model) -> None:
-        self.graph, self._model = Graph(), model
+    def __init__(self, model: Model, graph: Graph) -> None:
+        self.graph, self._model = graph, model
         self.parameters = [
             self.graph.load_input(Opcode.LOAD_PARAMETER, i) for i in range(len(model.parameters))
         ]

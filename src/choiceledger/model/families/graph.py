@@ -31,6 +31,7 @@ class Opcode(IntEnum):
     MAXIMUM = auto()
     SQRT = auto()
     EXP_DIFFERENCE = auto()  # exp(a - b)
+    EXPM1 = auto()  # exp(a) - 1, with the relative precision of a. It has no derivative.
     LOG = auto()
     LOGADDEXP = auto()  # log(exp(a) + exp(b))
     SELECT = auto()  # b if a > 0, else c
@@ -105,9 +106,13 @@ class Value:
 
 
 class Graph:
-    """constants maps each number to its input index."""
+    """constants maps each number to its input index.
 
-    def __init__(self) -> None:
+    Without is_differentiable, it records cheaper formulas whose derivatives would be inaccurate.
+    """
+
+    def __init__(self, is_differentiable: bool = True) -> None:
+        self._is_differentiable = is_differentiable
         self.nodes: list[Node] = []
         self.constants: dict[float, int] = {}
         self._indexes: dict[Node, int] = {}
@@ -209,10 +214,14 @@ class Graph:
         return result if exponent >= 0 else 1.0 / result
 
     def _expand_box_cox(self, logarithm: Value, exponent: Value) -> Value:
+        is_nonzero = exponent * exponent - _MIN_DIVISOR
+        if not self._is_differentiable:
+            divisor = self.apply_operator("select", is_nonzero, exponent, math.sqrt(_MIN_DIVISOR))
+            return self.apply_operator("expm1", logarithm * divisor) * (1.0 / divisor)
         argument, series = logarithm * exponent, self.convert_operand(1 / math.factorial(5))
         for order in (4, 3, 2, 1):
             series = series * argument + 1 / math.factorial(order)
-        divisor = self.apply_operator("select", exponent * exponent - _MIN_DIVISOR, exponent, 1.0)
+        divisor = self.apply_operator("select", is_nonzero, exponent, 1.0)
         quotient = (self.apply_operator("exp", argument) - 1.0) * (1.0 / divisor)
         margin = _MAX_SERIES_ARGUMENT**2 - argument * argument
         return self.apply_operator("select", margin, logarithm * series, quotient)
