@@ -18,6 +18,7 @@ ARGUMENTS = {
     "accuracy.families": f"--residents 2000 --epsilon 8 {ONE_SEED} nested",
     "accuracy.fits": f"--iterations 8 {ONE_SEED} small",
     "accuracy.late_changes": "tenth --seeds 1 --steps 1",
+    "accuracy.mixed_searches": "--variants 2 --diaries 100 --residents 100000 --precision 3",
     "accuracy.nonlinear_models": f"--residents 2000 {ONE_SEED}",
     "accuracy.random_models": ONE_SEED,
     "accuracy.slow_node_cutoff": "--seeds 2 --processes 1",
