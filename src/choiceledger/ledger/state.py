@@ -40,6 +40,14 @@ from choiceledger.transport.identity import read_identity
 
 _NO_GENESIS = entries.Genesis(0, b"", 0.0, b"")
 _NO_MEMBERSHIP = Membership((), 0, 0)
+_SCANNING_ENTRIES = (
+    entries.JobSubmitted,
+    entries.QueryOpened,
+    entries.CohortSealed,
+    entries.StepCommitted,
+    entries.JobCancelled,
+    entries.JobFailed,
+)
 
 
 class LedgerFormatError(ChoiceLedgerError):
@@ -63,6 +71,7 @@ class LedgerState:
         skipped_vouch_number_count: the numbers below the latest vouch's that no vouch here has.
         rollback_vouch_number: that of the latest vouch when the jobs were last held, or 0.
         narrowed_columns: those in which diaries that were imported earlier may lack a valid value.
+        scanned_row_count: the resident count, summed over the entries whose time grows with it.
     """
 
     applied_index: int = 0
@@ -99,6 +108,7 @@ class LedgerState:
         self.histories.attach_tables(self.consent, self.registry, self.request_indices)
         self.diary_versions = DiaryVersions(self.jobs, self.consent)
         self.statements = NodeStatements(self)
+        self.scanned_row_count = 0
 
     @property
     def vouch_count(self) -> int:
@@ -121,6 +131,7 @@ class LedgerState:
             if is_vouch:
                 self._record_vouch(log_entry.membership.vouch_count, log_entry.term)
             self._change_membership(log_entry.membership, is_vouch)
+        self.scanned_row_count += len(self.consent) * isinstance(entry, _SCANNING_ENTRIES)
         request = identify_request(entry)
         outcome = self.requests.find_outcome(*request) or self._decide_entry(entry)
         # The operator repeats a submission that lost its job_id to another, with a qualified one.

@@ -19,6 +19,7 @@ READ_TIMEOUT_MS = 3000
 # One flush applies this much at most, so that an operator keeps responding while it catches up.
 APPLY_BATCH_ENTRY_COUNT = 256
 APPLY_BATCH_BYTES = 128 * 1024
+MAX_FLUSH_ROW_COUNT = 3_000_000
 _RECENT_DIGEST_COUNT = 4096
 
 OutcomeCallback = Callable[[Outcome], None]
@@ -162,6 +163,7 @@ class LocalLedger:
         batch = self.replica.read_entries(start_index, stop_index, APPLY_BATCH_BYTES)
         if self.state.applied_index and not is_successor(self.state.applied_hash, batch[0]):
             raise StorageError(f"entry {start_index} does not follow entry {start_index - 1}")
+        stop_row_count = self.state.scanned_row_count + MAX_FLUSH_ROW_COUNT
         for log_entry in batch:
             outcome = self.state.apply_entry(log_entry)
             self._decision_digests[log_entry.index] = self.state.decision_digest
@@ -169,6 +171,8 @@ class LocalLedger:
             proposed_hash, callback = self._proposals.pop(log_entry.index, (None, None))
             if callback and proposed_hash == log_entry.hash:
                 callback(outcome)
+            if self.state.scanned_row_count >= stop_row_count:
+                break
 
 
 def create_checkpoint(state: LedgerState) -> Checkpoint:

@@ -28,20 +28,31 @@ _BOX_NONCE = bytes(Box.NONCE_SIZE)
 # Follows the keys of an even number of operators. Up to ledger format 3, nodes omitted it and gave
 # each key one more holder. Their sessions are never opened.
 _EVEN_LAYOUT_SUFFIX = b"\x01"
+# The ciphertext that is summed at a time stays in the L2 cache, whatever the number of nodes.
+_CHUNK_BYTES = 2**19
+_BLOCK_SIZE = 16
 
-# Encrypts counter blocks under one mask key.
-Keystream = Callable[[bytes], bytes]
 
+class Keystream:
+    """Encrypts counter blocks under one mask key."""
 
-class MaskKey:
-    """A node's keystream. It has a second key schedule, with which it checks the first."""
+    __slots__ = ("_encrypt", "encrypt_into")
 
     def __init__(self, key: bytes) -> None:
-        self._encrypt = _create_keystream(key)
-        self.decrypt = Cipher(algorithms.AES(key), modes.ECB()).decryptor().update
+        # ECB on explicit counter blocks is CTR mode with a context that queries can reuse.
+        encryptor = Cipher(algorithms.AES(key), modes.ECB()).encryptor()
+        self._encrypt, self.encrypt_into = encryptor.update, encryptor.update_into
 
     def __call__(self, counters: bytes) -> bytes:
         return self._encrypt(counters)
+
+
+class MaskKey(Keystream):
+    """A node's keystream. It has a second key schedule, with which it checks the first."""
+
+    def __init__(self, key: bytes) -> None:
+        super().__init__(key)
+        self.decrypt = Cipher(algorithms.AES(key), modes.ECB()).decryptor().update
 
 
 @functools.cache
@@ -93,7 +104,7 @@ def open_session_keys(
     if len(held) != size + len(_EVEN_LAYOUT_SUFFIX) * (len(sealed_keys) % 2 == 0):
         return {}
     return {
-        key_index: _create_keystream(held[offset : offset + _KEY_SIZE])
+        key_index: Keystream(held[offset : offset + _KEY_SIZE])
         for key_index, offset in zip(key_indices, range(0, size, _KEY_SIZE), strict=True)
     }
 
@@ -102,12 +113,19 @@ def sum_masks(
     keystreams: Iterable[Keystream], query_hash: bytes, word_count: int
 ) -> NDArray[np.uint64]:
     """Return the sum modulo 2**64 of the first word_count words of keystreams for one query."""
-    block_count, counters = (word_count + 1) // 2, _create_counters(query_hash, word_count)
-    total = np.zeros(2 * block_count, np.uint64)
-    # Chunks keep the ciphertext in cache, whatever the number of nodes.
-    iterator, chunk_size = iter(keystreams), max(1, 2**14 // block_count)
-    while chunk := [keystream(counters) for keystream in itertools.islice(iterator, chunk_size)]:
-        total += np.frombuffer(b"".join(chunk), "<u8").reshape(len(chunk), -1).sum(axis=0)
+    counters, streams = _create_counters(query_hash, word_count), list(keystreams)
+    size = len(counters)
+    row_count = max(1, min(len(streams), _CHUNK_BYTES // size))
+    # encrypt_into requires a spare block after its output.
+    buffer = memoryview(bytearray(row_count * size + _BLOCK_SIZE))
+    outputs = [buffer[start:] for start in range(0, row_count * size, size)]
+    rows = np.frombuffer(buffer[:-_BLOCK_SIZE], "<u8").reshape(row_count, -1)
+    total = np.zeros(rows.shape[1], np.uint64)
+    for start in range(0, len(streams), row_count):
+        chunk = streams[start : start + row_count]
+        for keystream, output in zip(chunk, outputs, strict=False):
+            keystream.encrypt_into(counters, output)
+        total += rows[: len(chunk)].sum(axis=0)
     return total[:word_count]
 
 
@@ -142,8 +160,3 @@ def _seal_bytes(plaintext: bytes, public_key: bytes, random_bytes: Callable[[int
     ephemeral_key = PrivateKey(random_bytes(PRIVATE_KEY_SIZE))
     ciphertext = Box(ephemeral_key, PublicKey(public_key)).encrypt(plaintext, _BOX_NONCE).ciphertext
     return bytes(ephemeral_key.public_key) + ciphertext
-
-
-def _create_keystream(key: bytes) -> Keystream:
-    # ECB on explicit counter blocks is CTR mode with a context that can be reused across queries.
-    return Cipher(algorithms.AES(key), modes.ECB()).encryptor().update

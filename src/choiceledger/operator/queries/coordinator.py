@@ -4,11 +4,13 @@ It runs on the leader, for one term.
 """
 
 import logging
+from collections import deque
 from dataclasses import dataclass
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import Job, Query, get_chosen_id
 from choiceledger.ledger.outcomes import RejectedError
+from choiceledger.operator.local_ledger import MAX_FLUSH_ROW_COUNT
 from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries.outages import AbsenceRecorder
 from choiceledger.operator.queries.pipeline import LeaderContext, QueryPipeline
@@ -46,7 +48,7 @@ class Coordinator:
         self._ledger = context.ledger
         self._peers = context.peers
         self._runs: dict[str, _JobRun] = {}
-        self._upgrade_index = self._increase_index = 0
+        self._upgrade_index = self._increase_index = self._first_job_offset = 0
         self._clock_report_ms = context.ledger.now_ms + _CLOCK_REPORT_INTERVAL_MS
         self._absences = AbsenceRecorder(context.ledger, context.fleet)
 
@@ -75,7 +77,13 @@ class Coordinator:
             return
         if (time_ms := self._peers.compute_time_ms()) is None:
             return
-        for job in state.jobs.active.values():
+        jobs, scanned_row_count = deque(state.jobs.active.values()), 0
+        jobs.rotate(-self._first_job_offset)
+        for job_count, job in enumerate(jobs):
+            if scanned_row_count >= MAX_FLUSH_ROW_COUNT:
+                # A proposal causes another flush, which starts at this job.
+                self._first_job_offset = (self._first_job_offset + job_count) % len(jobs)
+                return
             if job.job_id not in self._runs:
                 self._runs[job.job_id] = _JobRun(QueryPipeline(self._context), self._ledger.now_ms)
             run = self._runs[job.job_id]
@@ -98,6 +106,9 @@ class Coordinator:
                 reason = str(error) or "the search failed"
             except RejectedError as error:
                 reason = f"the ledger cannot accept the search's entry: {error}"
+            scanned_row_count += len(state.consent) * (
+                run.pipeline.proposed_index > state.applied_index
+            )
             # A seal that was just proposed is paid for, so its step precedes the failure.
             if reason and run.pipeline.proposed_index <= state.applied_index:
                 reason = reason[:_MAX_REASON_LENGTH]
