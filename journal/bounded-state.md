@@ -66,7 +66,7 @@ A wiped operator copies 2.5 GiB, so between sites 2 minutes needs about 180 Mbit
 ## The rules as built
 
 When a job ends, its steps, estimate, charges, refusals and absence counts move to SQLite tables in `jobs.cache`, and a summary of
-about 1.3 KB stays in memory. Charges are stored in compressed blocks of 2,048 residents, so a resident's history reads
+about 1.3 KB stays in memory. Charges are stored in compressed blocks of 8,192 residents (2,048 when this was measured), so a resident's history reads
 one block per job. Memory also grows by the identifier of each resident's request, which makes a repeat harmless.
 
 After 200 entries, and at most every 30 s, a forked child writes the state to `snapshot.cache`. A starting operator

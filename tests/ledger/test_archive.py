@@ -126,6 +126,7 @@ def test_every_public_attribute_of_the_state_is_stored_or_derived(ledger):
             "rate_limit",
             "queue",
             "statements",
+            "scanned_row_count",
             "rules",
             "diary_versions",
         }

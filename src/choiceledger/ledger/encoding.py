@@ -22,6 +22,10 @@ def encode_record(record: object) -> bytes:
     return msgspec.msgpack.encode(record, enc_hook=_encode_value)
 
 
+def append_record(record: object, buffer: bytearray) -> None:
+    msgspec.msgpack.Encoder(enc_hook=_encode_value).encode_into(record, buffer, -1)
+
+
 def decode_record(encoded: bytes | memoryview, record_type: type[_Record]) -> _Record:
     return msgspec.msgpack.decode(encoded, type=record_type, dec_hook=_decode_value)
 

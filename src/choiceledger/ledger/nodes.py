@@ -207,7 +207,8 @@ class NodeRegistry:
         )
 
     def count_expected_nodes(self, excluded_nodes: BitMap) -> int:
-        return sum(not (node.is_revoked or node.index in excluded_nodes) for node in self.nodes)
+        is_expected = [not node.is_revoked for node in self.nodes]
+        return sum(is_expected) - sum(is_expected[index] for index in excluded_nodes)
 
     def record_absences(self, entry: AbsentNodesListed) -> None:
         self.absence_times_ms = {

@@ -12,7 +12,7 @@ import hashlib
 import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION, decode_record, encode_record
+from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION, append_record, decode_record
 from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.state import LedgerState
 
@@ -24,9 +24,12 @@ class SnapshotError(ChoiceLedgerError):
     """A snapshot is damaged or has another format version."""
 
 
-def encode_snapshot(state: LedgerState) -> bytes:
-    content = encode_record(state)
-    return _MAGIC + hashlib.sha256(content).digest() + content
+def encode_snapshot(state: LedgerState) -> bytearray:
+    encoded = bytearray(_MAGIC.ljust(_CONTENT_OFFSET))
+    append_record(state, encoded)
+    checksum = hashlib.sha256(memoryview(encoded)[_CONTENT_OFFSET:]).digest()
+    encoded[len(_MAGIC) : _CONTENT_OFFSET] = checksum
+    return encoded
 
 
 def decode_snapshot(encoded: bytes, archive: JobArchive) -> LedgerState:

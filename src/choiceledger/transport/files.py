@@ -61,7 +61,7 @@ def open_file_atomically(path: Path, mode: int = 0o600) -> Iterator[BinaryIO]:
     sync_directory(path.parent)
 
 
-def write_file_atomically(path: Path, data: bytes, mode: int = 0o600) -> None:
+def write_file_atomically(path: Path, data: bytes | bytearray, mode: int = 0o600) -> None:
     """Replace path so that a crash leaves either the old content or all of data."""
     with open_file_atomically(path, mode) as file:
         file.write(data)

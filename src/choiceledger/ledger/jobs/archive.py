@@ -248,14 +248,19 @@ def _encode_block(codes: NDArray[np.unsignedinteger], outcomes: NDArray[np.int64
     common_code = sample[len(sample) // 2] if len(sample) else 0
     has_outcome = codes != 0
     is_listed = has_outcome & (codes != common_code)
-    listed_codes, ranks = np.unique(codes[is_listed], return_inverse=True)
+    listed_codes, is_used = codes.compress(is_listed).astype(np.intp), np.zeros(len(outcomes), bool)
+    is_used[listed_codes] = True
+    used_codes = np.concatenate([(0, common_code), is_used.nonzero()[0]])
+    ranks = np.empty(len(outcomes), np.min_scalar_type(len(used_codes)))
+    ranks[used_codes[2:]] = np.arange(2, len(used_codes))
     block = _StoredBlock(
-        outcomes[np.r_[0, common_code, listed_codes].astype(np.intp)].ravel(),
+        outcomes.take(used_codes, axis=0),
         np.packbits(has_outcome).tobytes(),
         np.packbits(is_listed).tobytes(),
-        (ranks + 2).astype(np.min_scalar_type(len(listed_codes) + 2)),
+        ranks[listed_codes],
     )
-    return zlib.compress(encode_record(block), _COMPRESSION_LEVEL)
+    compressor = zlib.compressobj(_COMPRESSION_LEVEL, strategy=zlib.Z_RLE)
+    return compressor.compress(encode_record(block)) + compressor.flush()
 
 
 def _decode_block(content: bytes) -> _Block:

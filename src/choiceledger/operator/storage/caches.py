@@ -41,7 +41,7 @@ def read_snapshot_file(directory: Path) -> bytes:
         return b""
 
 
-def _write_incrementally(path: Path, content: bytes) -> None:
+def _write_incrementally(path: Path, content: bytes | bytearray) -> None:
     """The log's next fsync waits for the writes that the disk has queued, so keep those few."""
     with open_file_atomically(path) as file:
         for start in range(0, len(content), _SYNC_INTERVAL_BYTES):
