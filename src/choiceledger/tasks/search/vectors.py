@@ -45,8 +45,10 @@ from choiceledger.tasks.search.statistics import (
 # In whitened units. A one-sided difference has an error in proportion to its length, and a second
 # difference a rounding error in inverse proportion.
 _FIRST_DIFFERENCE_LENGTH, _SECOND_DIFFERENCE_LENGTH = 5e-4, 3e-3
-# A simulated log-likelihood is too high by half its variance, which differs between models.
-_RANKING_DRAW_COUNT = 64
+# A simulated log-likelihood is too high by half its variance, which differs between unions.
+_DRAW_COUNT, _UNIONS_DRAW_COUNT = 16, 64
+# The gain of a short move alone is far below its noise.
+_LAST_MOVE_DRAW_COUNT = 4
 
 
 class SearchVectorSource:
@@ -77,10 +79,10 @@ class SearchVectorSource:
         return _EmbeddedLikelihood(self._likelihoods[subspace.union_index], subspace.embedding)
 
     def _compute_contrasts(self, query: RankingQuery, rows: Rows) -> dict[str, FloatArray]:
-        columns = []
+        columns, draw_count = [], _UNIONS_DRAW_COUNT if len(query.points) > 1 else _DRAW_COUNT
         for union_index, points in query.points.items():
             likelihood = self._likelihoods[union_index]
-            values = likelihood.score_candidates(points, rows, _RANKING_DRAW_COUNT)
+            values = likelihood.score_candidates(points, rows, draw_count)
             totals = values.log_likelihoods[:, None] + values.differences
             columns.append(totals * likelihood.weights[rows, None] / query.mean_weight)
         blocks = {name: np.hstack(columns) @ matrix.T for name, matrix in query.contrasts.items()}
@@ -126,6 +128,7 @@ class _Iteration:
             probes = coordinates.convert_to_probes(points)
         self.has_curvature, self._score_weights = ridges is not None, np.linalg.pinv(offsets).T
         self._candidates = np.vstack([move, incumbent, probes])
+        self._draw_count = _DRAW_COUNT if differences else _LAST_MOVE_DRAW_COUNT
         self._anchors = (0, int(not is_near)) + (0,) * len(probes)
 
     def evaluate_rows(
@@ -133,7 +136,11 @@ class _Iteration:
     ) -> tuple[FloatArray, FloatArray, FloatArray]:
         """Return the move's gains, its scores, and its curvatures or zeros."""
         values = likelihood.score_candidates(
-            self._candidates, rows, anchors=self._anchors, needs_second_order=self.has_curvature
+            self._candidates,
+            rows,
+            self._draw_count,
+            self._anchors,
+            needs_second_order=self.has_curvature,
         )
         gains = weights * values.differences
         scores = gains[:, 2:] @ self._score_weights
