@@ -21,7 +21,7 @@ from benchmarks.accuracy.harness import ResampledNodes, run_job
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
-from choiceledger.privacy.units import RHO_UNIT
+from choiceledger.privacy.units import QUANTIZED_NORM, RHO_UNIT
 from choiceledger.simulation.synthetic.populations import (
     PRESETS,
     generate_population,
@@ -33,6 +33,7 @@ from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.results import decode_results
 from choiceledger.tasks.search.variant import create_variant_task
 
+NODE_RESIDENT_COUNT = 200
 OPTIONAL_NAMES = (
     *("b_congestion", "b_transfers", "b_hill_bike", "b_hill_walk"),
     *("b_income_transit", "b_rain_bike", "b_rain_walk", "b_income_bike"),
@@ -46,10 +47,30 @@ def create_catalog_text():
     return text
 
 
+class NodeSizedBatches(ResampledNodes):
+    """Evaluates as many diaries in a call as a node of the mean size does."""
+
+    def sum_vectors(self, plan, cohort, thread_count=1):
+        counts, total = np.bincount(self._source_rows[cohort]), np.zeros(plan.word_count)
+        rows, batch_size = np.flatnonzero(counts), NODE_RESIDENT_COUNT
+        while len(rows):
+            batch, rows = rows[:batch_size], rows[batch_size:]
+            vectors = self._sources[0].compute_vectors(plan, batch)
+            if isinstance(vectors, np.ndarray):
+                total += counts[batch] @ vectors
+                continue
+            # Each block of a factored vector has a norm of at most its part of the clip norm.
+            sums = [(counts[batch, None] * x).T @ values for x, values in vectors.parts]
+            total += np.concatenate([item.ravel() for item in sums])
+            stored_count = sum(values.shape[1] for _, values in vectors.parts)
+            batch_size = min(2**18 >> (stored_count.bit_length() - 1), NODE_RESIDENT_COUNT)
+        return np.rint(QUANTIZED_NORM * total).astype(np.int64)
+
+
 def measure_job(task, diaries, rows, epsilon, seed):
     """Return the job, its rho and its CPU seconds."""
     start_seconds = time.process_time()
-    job = run_job(task, ResampledNodes(task, diaries, rows, seed), epsilon, seed)
+    job = run_job(task, NodeSizedBatches(task, diaries, rows, seed), epsilon, seed)
     rho = job.spent_share * job.context.rho_units * RHO_UNIT
     seconds, word_count = (
         time.process_time() - start_seconds,

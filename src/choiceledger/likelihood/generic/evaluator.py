@@ -1,12 +1,13 @@
 """The likelihood of any model on one node's diaries, through the generic evaluator."""
 
 from collections.abc import Sequence
-from functools import lru_cache, partial
+from functools import partial
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
+from choiceledger.base.query_caches import cache_per_query
 from choiceledger.base.transactions import defer_update
 from choiceledger.likelihood.generic.integration import (
     Anchor,
@@ -155,7 +156,7 @@ class GenericLikelihood:
         return counts.T
 
 
-@lru_cache(maxsize=4)
+@cache_per_query
 @count_as_fixed_cost()
 def _group_candidates(model: Model, candidate_bytes: bytes, anchors: tuple[int, ...]) -> _Groups:
     """The largest group is the first. There is none if no coefficient varies.

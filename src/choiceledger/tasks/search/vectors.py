@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
 from choiceledger.base.names import compute_name_key
+from choiceledger.base.query_caches import QueryCache, use_query_cache
 from choiceledger.base.transactions import Transaction
 from choiceledger.estimation.measurement.resident_statistics import (
     FitVectorSource,
@@ -72,7 +73,8 @@ class SearchVectorSource:
         with np.errstate(all="ignore"), Transaction().collect_updates():
             if isinstance(query, RankingQuery):
                 return factorize_blocks(query.blocks, self._compute_contrasts(query, rows))
-            values = query.compute_blocks(self._embed_likelihood(query.moves.subspace), rows)
+            with use_query_cache(query.cache):
+                values = query.compute_blocks(self._embed_likelihood(query.moves.subspace), rows)
             return factorize_blocks(query.moves.blocks, values)
 
     def _embed_likelihood(self, subspace: Subspace) -> "_EmbeddedLikelihood":
@@ -101,8 +103,7 @@ class _EmbeddedLikelihood:
     def score_candidates(
         self, candidates: NDArray[np.floating], rows: ArrayLike, *arguments: Any, **options: Any
     ) -> LogLikelihoods:
-        with count_as_fixed_cost():
-            candidates = candidates @ self._embedding.T
+        candidates = candidates @ self._embedding.T
         return self._likelihood.score_candidates(candidates, rows, *arguments, **options)
 
 
@@ -155,6 +156,7 @@ class _MoveEvaluator:
 
     def __init__(self, moves: MoveQuery) -> None:
         self.moves, differences = moves, moves.differences
+        self.cache: QueryCache = {}
         probed_ridges: list[FloatArray | None] = [None] * len(moves.moves)
         if differences:
             axes, flags = differences.axes, differences.has_curvature
