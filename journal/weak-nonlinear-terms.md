@@ -54,3 +54,19 @@ A held shape biased a time coefficient by 4.5 errors when the term was real. An 
 ## A maximum at infinity
 
 An estimate that stops short of the surface's edge leaves the correlated linear parameters short too, by up to 4.1 errors. Their covariance now includes the shift to the best point of the surface.
+
+## A peak for a trough
+
+A peak at age 35 and a trough at 66 fit almost equally. With a whitened size near 0.2, about a third of the fits converged at the trough, up to 30 errors off. There were four causes.
+
+| Cause | Change |
+|---|---|
+| A rival had to be significant in the scan, which a weak term never is | The scan only excludes rivals |
+| The chain that discards rivals of the search's own basin solved for the outer member, and so jumped through 0 | It keeps the sign, and never discards a rival of the other sign that has the steeper slope |
+| The ordinary search's long axes hid the rival's shape | The rival gets the refinement's rounds |
+| After those few rounds, the noise in the other parameters cost the rival 0.02, for a true difference under 0.01 | The rival is also compared with the first chain's other parameters |
+
+## A null term that passed the test
+
+A chart needs a term of some size, so a smaller one is enlarged to 0.15. The scan then removed that term with another chart's weights, which left the constant off. Its gradient passed for a slope of up to 0.19 in 6 of 30 fits of
+a null `b * (age + m) ** k`. A second query along the step confirmed the gain, which ruled out a wrong step length. The scan now starts from the linear search's own optimum, and none of the 30 passes.

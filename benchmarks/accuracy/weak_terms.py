@@ -21,6 +21,7 @@ from benchmarks.accuracy.nonlinear_models import compute_intervals, compute_z_sc
 from benchmarks.cases.nonlinear_models import NonlinearCase
 from choiceledger.estimation.task import FitTask
 from choiceledger.queries.intervals import INTERVAL_Z
+from choiceledger.queries.records import ColumnRange
 from choiceledger.tasks.resident_vectors import warm_up
 
 _TRUTH, _TERM = {"b_cost": -0.4, "b_time": -0.08}, "b_cost * cost_{0} + b_time * time_{0}"
@@ -29,6 +30,7 @@ _TERMS = {
     "power": ("b * (income / 45000) ** k", {"b": -1.0, "k": 0.7}),
     "negative_power": ("b * cost_bike * distance ** k", {"b": -1.5, "k": -1.5}),
 }
+RANGES = {"age": ColumnRange(18, 80)}
 # Per case, the model, and the case that generates its diaries.
 CASES = {
     f"{name}_{factor}": 2
@@ -49,7 +51,7 @@ def run_trial(name, resident_count, epsilon, seed):
     """Return the result, and each parameter's z-score, which is 0 if it has no finite value."""
     case, source = CASES[name]
     diaries = source.generate_diaries(resident_count, 4, seed)
-    result = run_job(FitTask(case.format_model()), diaries, epsilon, seed)
+    result = run_job(FitTask(case.format_model(), column_ranges=RANGES), diaries, epsilon, seed)
     return result, np.nan_to_num(compute_z_scores(result, [*case.values.values()]))
 
 

@@ -69,9 +69,8 @@ def test_mixed_logit_is_usable_only_if_its_likelihood_falls_as_the_hessian_claim
 @pytest.mark.parametrize("seed", range(2))
 def test_coefficient_of_a_nearly_logarithmic_power_has_a_skewed_interval(seed):
     case = NonlinearCase({"b_cost": -0.4, "b": -60.0, "p": 0.02}, COST_TERM + "b * time_{0} ** p")
-    result = run_job(
-        FitTask(case.format_model()), case.generate_diaries(10_000, 4, seed), 3.0, seed
-    )
+    diaries = case.generate_diaries(10_000, 4, seed)
+    result = run_job(FitTask(case.format_model()), diaries, 3.0, seed)
     assert result.estimate.converged
     # b is infinite at p = 0, and has the other sign beyond.
     (b_lower, p_lower), (b_upper, p_upper) = compute_intervals(result)[:, -2:]
@@ -79,9 +78,12 @@ def test_coefficient_of_a_nearly_logarithmic_power_has_a_skewed_interval(seed):
     assert result.estimate.warnings[0].startswith(
         ("skewed interval: b (", "unbounded interval: b (")
     )
-    assert_within_standard_errors(result, [*case.values.values()])
     # b is proportional to 1 / p, so its z-score is overstated beyond the end of its interval.
-    assert_no_wrong_parameter(result, [*case.values.values()], max_z_score=4)
+    # At seed 1, the non-private maximum itself is 6 of its standard errors from the true b.
+    maximum, _ = case.maximize_likelihood(diaries)
+    assert_within_standard_errors(result, maximum)
+    assert_no_wrong_parameter(result, maximum)
+    assert abs(result.parameters[-1] - case.values["p"]) < 4 * result.standard_errors[-1]
     assert result.standard_errors[-1] < 0.1
 
 

@@ -26,3 +26,12 @@ def test_curve_whose_maximum_is_at_infinity_leaves_no_parameter_wrong(seed):
     result, z_scores = run_trial("infinite_maximum", 12_000, 1.5, seed)
     assert np.isfinite(compute_intervals(result)[:, 3:5]).all(), result.estimate.warnings
     assert (z_scores < 3.5).all(), z_scores
+
+
+@pytest.mark.parametrize(
+    ("name", "seed"),
+    [("bell_curve_0.6", 810_008), ("bell_curve_0.6", 810_012), ("bell_curve_1", 810_024)],
+)
+def test_weak_peak_is_not_reported_as_a_trough_elsewhere(name, seed):
+    _, z_scores = run_trial(name, 12_000, 1.5, seed)
+    assert (z_scores < 3.5).all(), z_scores

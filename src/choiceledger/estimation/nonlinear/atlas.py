@@ -300,10 +300,8 @@ class Atlas:
         has_sign = np.sign(values) == np.sign(chart.anchor)
         trials = np.vstack([*others, np.where(has_sign, np.sign(values) * sizes, between)])
         trials, losses = problem.select_problems(np.zeros(len(trials), int)).solve_outer(trials)
-        defined: FloatArray = trials[
-            np.isfinite(losses) | (np.arange(len(trials)) == len(trials) - 1)
-        ]
-        return defined
+        last = trials[-1] if np.isfinite(losses[-1]) else chart.anchor
+        return np.vstack([trials[:-1][np.isfinite(losses[:-1])], last])
 
     def _choose_usable(self, trials: FloatArray, covariance: FloatArray) -> FloatArray:
         """Return the first usable one of trials, or else the last."""

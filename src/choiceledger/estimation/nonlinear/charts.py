@@ -14,8 +14,9 @@ from choiceledger.estimation.nonlinear.least_squares import LeastSquares, create
 from choiceledger.estimation.nonlinear.reference_trips import Mask, ReferenceTrips
 from choiceledger.queries.radial_code import FloatArray
 
-# A row whose derivative exceeds this multiple of the rows' upper decile is near a singularity.
-_MAX_DERIVATIVE_RATIO = 10.0
+# A row whose derivative exceeds this multiple of that quantile is near a singularity. A lower level
+# would drop the whole core of a narrow peak, whose size could then grow unseen.
+_MAX_DERIVATIVE_RATIO, _DERIVATIVE_LEVEL = 10.0, 0.98
 # More steps would fit the noise of a search's Hessian.
 _CALIBRATION_STEP_COUNT = 12
 # Relative to the mean weight, so that a poor Hessian leaves many rows in use.
@@ -184,7 +185,7 @@ def _differentiate_rows(
     is_used = np.isfinite(contrasts) & ~trips.find_singular_rows(values)
     for magnitudes in np.abs(tangents[trips.utilities.linear_count :]):
         if (nonzero := magnitudes[is_used & (magnitudes > 0)]).size:
-            is_used &= magnitudes <= _MAX_DERIVATIVE_RATIO * np.quantile(nonzero, 0.9)
+            is_used &= magnitudes <= _MAX_DERIVATIVE_RATIO * np.quantile(nonzero, _DERIVATIVE_LEVEL)
     if not is_used.any():
         raise FloatingPointError(f"the utilities are undefined on every reference trip at {values}")
     return np.where(is_used, contrasts, 0), tangents * is_used, is_used

@@ -77,16 +77,29 @@ def _find_distant_shape(
     if not (terms := utilities.list_shaped_members()[:MAX_TERM_COUNT]):
         return None
     variation = chart.measure_nonlinear_variation()
-    scan = yield from scan_shapes(session, atlas, search, terms, math.sqrt(variation) / 8)
+    noise = math.sqrt(variation) / 8
+    scan = yield from scan_shapes(session, atlas, search, terms, noise, chart.anchor)
     rivals, slopes, own_slopes = scan.optima, scan.slopes, scan.slopes[scan.owners]
     is_rival = (np.clip(rivals, *utilities.bounds) == rivals).all(axis=1)
-    is_rival &= np.abs(slopes) > np.maximum(_MIN_SLOPE_RATIO * np.abs(own_slopes), 3 * scan.noise)
+    threshold = np.maximum(_MIN_SLOPE_RATIO * np.abs(own_slopes), 3 * scan.noise)
+    if atlas.refined_basis:
+        # The scan cannot show that a weak term's rival is significant, only exclude it.
+        threshold = np.maximum(_MIN_SLOPE_RATIO * np.abs(own_slopes) - scan.noise, scan.noise / 2)
+    is_rival &= np.abs(slopes) > threshold
     is_rival &= np.isfinite(chart.compute_positions(rivals)).all(axis=1)
     # A chain from a shape of the search's own basin returns to the search's contrasts.
-    losses = chart.create_distance_problems(is_rival.sum()).solve(rivals[is_rival], 20)[1]
-    is_rival[is_rival] = np.isfinite(losses) & (losses > MAX_NEAR_FRACTION * variation)
+    problems, starts = chart.create_distance_problems(is_rival.sum()), rivals[is_rival]
+    # The chain solves for the outer members, so it could jump through a term of 0.
+    is_kept = np.stack([starts > 0, starts < 0], axis=1) & np.isin(range(starts.shape[1]), terms)
+    problems.bounds[:] = np.where(is_kept, np.clip(0, *utilities.bounds), problems.bounds)
+    losses = problems.solve(starts, 20)[1]
     # The basins of one sign are mostly joined, but those of two signs only through a term of 0.
-    merits = is_rival * np.abs(slopes) * (1 + (np.sign(slopes) != np.sign(own_slopes)))
+    is_reversed = np.sign(slopes) != np.sign(own_slopes)
+    is_distant = (losses > MAX_NEAR_FRACTION * variation) | (
+        is_reversed & (np.abs(slopes) > np.abs(own_slopes))
+    )[is_rival]
+    is_rival[is_rival] = np.isfinite(losses) & is_distant
+    merits = is_rival * np.abs(slopes) * (1 + is_reversed)
     return rivals[np.argmax(merits)] if is_rival.any() else None
 
 
@@ -129,13 +142,23 @@ def _search_rival(
     point = search.point.copy()
     point[atlas.indices] = atlas.chart.origin
     max_share = session.spent_share + _RIVAL_SHARE
-    rival = yield from search_optimum(session, replace(scales, start=point, basis=axes), max_share)
+    if atlas.refined_basis:
+        rival = SearchResult(point, search.basis)
+        rival = yield from refine_shapes(
+            session, atlas, scales, rival, max_share + _RIVAL_SHARE / 2
+        )
+    else:
+        rival_scales = replace(scales, start=point, basis=axes)
+        rival = yield from search_optimum(session, rival_scales, max_share)
     atlas.freeze_chart(rival.point)
     second, parameters = atlas.patch, atlas.convert_to_reported(convert(rival.point[None]))[0]
     distance = first.chart.measure_distance(second.chart.anchor, first.chart.anchor)
     norm = math.sqrt(max(distance, MIN_DISTANCE))
-    pairs = np.array([reference, parameters])
-    [gain], noise = yield from measure_pairs(session, pairs, norm, norm**2 / 16)
+    # The second chain is short, so the noise in its other parameters can outweigh a weak term.
+    mixed = atlas.compose_parameters(convert(search.point), second.chart.anchor)
+    pairs = np.array([[*reference, *reference], [*parameters, mixed]])
+    gains, noise = yield from measure_pairs(session, pairs, math.sqrt(2) * norm, norm**2 / 16)
+    gain = gains.max()
     if gain < 0:
         rival, first, second = search, second, first
     atlas.keep_patch(second)

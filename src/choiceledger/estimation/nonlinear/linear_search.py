@@ -59,6 +59,7 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
         axes = basis.axes
     # An inner member's axis has the unit, and about the information, of its terms' outer members.
     units, stddevs = scales.units.copy(), 1 / np.linalg.norm(np.linalg.inv(axes), axis=0)
+    optimum = point[indices]
     positions, floors = point[indices[shaped]], _MIN_TERM_SIZE * stddevs[indices[shaped]]
     point[indices[shaped]] = np.copysign(np.maximum(np.abs(positions), floors), positions)
     for member in np.flatnonzero(~utilities.is_outer):
@@ -67,8 +68,10 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
         units[indices[member]] = np.median(scales.units[owners])
         axes[indices[member], indices[member]] = np.median(stddevs[owners])
     covariance = axes @ axes.T
-    problem = chart.create_problems(point[None, indices], atlas.compute_root(covariance))
-    atlas.keep_patch(atlas.create_patch(problem.solve_outer(chart.anchor[None])[0][0], covariance))
+    root = atlas.compute_root(covariance)
+    problems = chart.create_problems(np.array([point[indices], optimum]), root)
+    (anchor, optimum), _ = problems.solve_outer(np.tile(chart.anchor, (2, 1)))
+    atlas.keep_patch(atlas.create_patch(anchor, covariance))
     point[indices] = atlas.chart.origin
     basis = replace(basis, axes=axes)
     if (
@@ -77,7 +80,8 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
         and "nest" not in {x.kind for x in session.model.parameters}
     ):
         atlas.refined_basis = basis
-    search = yield from strengthen_weak_terms(session, atlas, scales, SearchResult(point, basis))
+    search = SearchResult(point, basis)
+    search = yield from strengthen_weak_terms(session, atlas, scales, search, optimum)
     return replace(scales, start=search.point, basis=axes, units=units)
 
 

@@ -8,6 +8,8 @@ approach its shape along a curved path and end short of it.
 import math
 from dataclasses import replace
 
+import numpy as np
+
 from choiceledger.estimation.budget.funding import compute_hessian_share
 from choiceledger.estimation.measurement.basis import create_hessian_block, create_score_block
 from choiceledger.estimation.measurement.measurements import measure_move
@@ -42,24 +44,30 @@ def refine_linear_search(
 
 
 def refine_shapes(
-    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
+    session: FitSession,
+    atlas: Atlas,
+    scales: Scales,
+    search: SearchResult,
+    max_share: float = _MAX_SHAPE_SHARE,
 ) -> Procedure[SearchResult]:
     """Run rounds until a move hardly turns the tangent plane."""
     is_short = False
-    while has_spare_iterations(session) and session.spent_share < _MAX_SHAPE_SHARE:
+    while has_spare_iterations(session) and session.spent_share < max_share:
         atlas.select_chart(search.point)
         chart = atlas.chart
         axes, curvature = atlas.shorten_axes(search.basis.axes)
         if curvature < _MIN_CURVATURE and search.basis is not atlas.refined_basis:
             break
         search = SearchResult(search.point, replace(search.basis, axes=axes))
-        search, _ = yield from _run_round(
-            session, scales, search, _MAX_FINAL_TURN / max(curvature, _MIN_CURVATURE) / 5
-        )
-        values = atlas.chart.anchor
-        change = chart.measure_nonlinear_variation(values) / chart.measure_nonlinear_variation()
-        was_short = is_short
-        is_short = chart.measure_turn(values) < _MAX_FINAL_TURN and change < _MAX_FINAL_TURN**2
+        noise = _MAX_FINAL_TURN / max(curvature, _MIN_CURVATURE) / 5
+        search, noise = yield from _run_round(session, scales, search, noise)
+        values, utilities = atlas.chart.anchor, atlas.trips.utilities
+        change, was_short = chart.measure_nonlinear_variation(values), is_short
+        is_short = chart.measure_turn(values) < _MAX_FINAL_TURN
+        is_short &= change < _MAX_FINAL_TURN**2 * chart.measure_nonlinear_variation()
+        # Further rounds would not shorten a move that noise explains.
+        variance = noise**2 * float(np.mean(search.basis.score_scales**2))
+        is_short |= change < 2**2 * variance * (len(values) - utilities.linear_count)
         # Noise and a Hessian that lags behind the path make single moves short.
         if is_short and (was_short or not atlas.refined_basis):
             break

@@ -44,9 +44,18 @@ class Scan:
 
 
 def scan_shapes(
-    session: FitSession, atlas: Atlas, search: SearchResult, terms: list[int], noise: float
+    session: FitSession,
+    atlas: Atlas,
+    search: SearchResult,
+    terms: list[int],
+    noise: float,
+    optimum: FloatArray,
 ) -> Procedure[Scan]:
-    """Scan the terms of these outer members at the search's point, aiming for noise in a slope."""
+    """Scan the terms of these outer members at the search's point, aiming for noise in a slope.
+
+    optimum holds the members' best values at the anchor's shape. A base that lay further from it
+    than the removal of its term requires would have a gradient, which would pass for a slope.
+    """
     chart, utilities = atlas.chart, atlas.trips.utilities
     owners = np.resize(np.arange(len(terms)), PAIR_COUNT)
     members, shaped = np.take(terms, owners).tolist(), utilities.list_shaped_members()
@@ -56,9 +65,9 @@ def scan_shapes(
     anchors = np.tile(chart.anchor, (len(shaped), 1))
     steps = compute_term_steps(chart.trips, chart.weights, anchors, shaped)
     divisors = np.diag(steps[:, shaped])
-    sizes = chart.anchor[shaped] / np.where(divisors, divisors, np.inf)
+    sizes = optimum[shaped] / np.where(divisors, divisors, np.inf)
     is_redrawn[: len(terms)] = False
-    bases = chart.anchor - is_removed * sizes @ steps
+    bases = optimum - is_removed * sizes @ steps
     bases = np.where(is_redrawn, np.resize(atlas.shapes, bases.shape), bases)
     bases[:, shaped] *= ~is_removed
     steps = compute_term_steps(chart.trips, chart.weights, bases, members)

@@ -47,9 +47,12 @@ _HELD_ERROR_FACTOR = math.sqrt(1 + _CRITICAL_Z**2 / 12)
 
 
 def strengthen_weak_terms(
-    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
+    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult, optimum: FloatArray
 ) -> Procedure[SearchResult]:
-    """Give each weak term its best shape. Record in atlas the members that have none."""
+    """Give each weak term its best shape. Record in atlas the members that have none.
+
+    optimum is the anchor before its smallest terms were enlarged to make a chart.
+    """
     utilities, axes = atlas.trips.utilities, search.basis.axes
     for is_term, is_inner in _iterate_terms(atlas):
         chart = atlas.chart
@@ -57,7 +60,7 @@ def strengthen_weak_terms(
         if size > MAX_WEAK_SIZE or not has_spare_iterations(session):
             continue
         terms = np.flatnonzero(is_term)[:MAX_TERM_COUNT].tolist()
-        scan = yield from scan_shapes(session, atlas, search, terms, _SCAN_NOISE)
+        scan = yield from scan_shapes(session, atlas, search, terms, _SCAN_NOISE, optimum)
         is_allowed = (np.clip(scan.optima, *utilities.bounds) == scan.optima).all(axis=1)
         is_own = np.arange(len(scan.slopes)) < len(terms)
         best = np.argmax(is_allowed * (np.abs(scan.slopes) + is_own * scan.noise))
@@ -71,6 +74,9 @@ def strengthen_weak_terms(
         if not slope or (np.clip(values, *utilities.bounds) != values).any():
             atlas.is_undetected |= is_inner | is_term
         elif np.isfinite(chart.compute_positions(values)).all():
+            # The other terms keep the sizes that a chart needs.
+            is_kept = ~is_term & (np.arange(len(values)) >= utilities.linear_count) & ~is_inner
+            optimum, values = values, np.where(is_kept, chart.anchor, values)
             atlas.keep_patch(atlas.create_patch(values, axes @ axes.T))
             point = search.point.copy()
             point[atlas.indices] = atlas.chart.origin
