@@ -132,14 +132,17 @@ class LikelihoodEvaluator:
         the other candidates share their anchors' draws. By default every candidate is an anchor.
         """
         self._validate_arguments(candidates, draw_count)
-        owners, columns, groups = _group_candidates(len(candidates), tuple(anchors))
+        owners, groups = _group_candidates(len(candidates), tuple(anchors))
         if not _has_deviations(self._terms, _encode_array(candidates)):
             draw_count = 0
         # The control variates cancel the whole first-order error of a subsample of any size.
         subsample_size = max(-(-draw_count // _SUBSAMPLE_DIVISOR), 2) if needs_second_order else 1
-        totals, parts = np.empty((np.size(rows), len(candidates))), []
+        # A candidate's value is that of a column of parts, plus its anchor's total.
+        totals = np.empty((np.size(rows), len(candidates)))
+        parts: list[NDArray[np.floating]] = [np.zeros((len(totals), 1))]
+        columns = np.zeros(len(candidates), np.int64)
         for group, probes in groups:
-            totals[:, group], values = self._evaluate_rows(
+            totals[:, group], values, positions = self._evaluate_rows(
                 candidates[group],
                 candidates[probes],
                 rows,
@@ -147,15 +150,18 @@ class LikelihoodEvaluator:
                 subsample_size,
                 is_expansion=False,
             )
+            columns[probes] = sum(part.shape[1] for part in parts) + positions
             parts.append(values)
-        parts.append(np.zeros((len(totals), 1), np.float32))
-        differences = np.hstack(parts).take(columns, axis=1).astype(np.float64)
+        differences = np.hstack(parts, dtype=np.float64).take(columns, axis=1)
+        anchor_indexes = groups[-1][0]
         # Subtracting the anchors' values first keeps a short probe's precision.
         log_likelihoods = totals[:, owners[0]] + differences[:, 0]
-        anchor_indexes = groups[-1][0]
-        totals[:, anchor_indexes] -= totals[:, owners[:1]]
-        totals[:, anchor_indexes] -= differences[:, :1]
-        differences += totals.take(owners, axis=1)
+        offsets = totals[:, anchor_indexes] - totals[:, owners[:1]] - differences[:, :1]
+        others = np.flatnonzero(owners != anchor_indexes[0])
+        totals[:, anchor_indexes] = offsets
+        other_values = differences[:, others] + totals[:, owners[others]]
+        differences += offsets[:, :1]
+        differences[:, others] = other_values
         return LogLikelihoods(differences, log_likelihoods)
 
     def expand_log_likelihoods(
@@ -172,7 +178,7 @@ class LikelihoodEvaluator:
         neither its expectation nor the scores.
         """
         self._validate_arguments(candidates, draw_count)
-        values, expansions = self._evaluate_rows(
+        values, expansions, _ = self._evaluate_rows(
             candidates[:1], candidates[1:], rows, draw_count, max(hessian_draw_count, 1)
         )
         expansions = expansions.reshape(len(values), len(candidates), len(candidates) - 1)
@@ -185,7 +191,7 @@ class LikelihoodEvaluator:
     ) -> NDArray[np.float64]:
         """Return the scores of `expand_log_likelihoods`, without the cost of the Hessians."""
         self._validate_arguments(candidates, draw_count)
-        _, scores = self._evaluate_rows(candidates[:1], candidates[1:], rows, draw_count)
+        _, scores, _ = self._evaluate_rows(candidates[:1], candidates[1:], rows, draw_count)
         return scores.astype(np.float64)
 
     def _validate_arguments(self, candidates: NDArray[np.floating], draw_count: int) -> None:
@@ -203,8 +209,8 @@ class LikelihoodEvaluator:
         draw_count: int,
         hessian_draw_count: int = 0,
         is_expansion: bool = True,
-    ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-        """Return `Batch.log_likelihoods` and `Batch.probe_results` for rows.
+    ) -> tuple[NDArray[np.float32], NDArray[np.float32], _Indexes]:
+        """Return `Batch.log_likelihoods` and `Batch.probe_results`, and each probe's column there.
 
         draw_count is 0 if no coefficient varies.
         """
@@ -245,8 +251,7 @@ class LikelihoodEvaluator:
 
         if draw_count:
             defer_update(update_states)
-        results = batch.probe_results
-        return batch.log_likelihoods, results if is_expansion else results.take(positions, axis=1)
+        return batch.log_likelihoods, batch.probe_results, positions
 
     def _choose_effort(
         self,
@@ -318,10 +323,9 @@ def _build_query(
 @count_as_fixed_cost()
 def _group_candidates(
     candidate_count: int, anchors: tuple[int, ...]
-) -> tuple[_Indexes, _Indexes, list[tuple[_Indexes, _Indexes]]]:
-    """Return each candidate's anchor and column, and each call's anchors and probes of the first.
+) -> tuple[_Indexes, list[tuple[_Indexes, _Indexes]]]:
+    """Return each candidate's anchor, and each kernel call's anchors and probes of the first.
 
-    The columns are those of the calls' probes in order, and one more that all anchors share.
     The last call has every anchor. Its first has the most probes, and moves the retained points.
     """
     indexes = np.arange(candidate_count)
@@ -333,10 +337,7 @@ def _group_candidates(
     ordered = np.argsort(-sizes, kind="stable")[: np.count_nonzero(sizes)]
     groups = [*ordered[1 : np.count_nonzero(sizes > 1), np.newaxis], ordered]
     is_probe = owners != indexes
-    calls = [(group, np.flatnonzero(is_probe & (owners == group[0]))) for group in groups]
-    columns = np.full(candidate_count, probe_count := np.count_nonzero(is_probe))
-    columns[np.concatenate([probes for _, probes in calls])] = np.arange(probe_count)
-    return owners, columns, calls
+    return owners, [(group, np.flatnonzero(is_probe & (owners == group[0]))) for group in groups]
 
 
 @functools.lru_cache(maxsize=4)

@@ -199,17 +199,21 @@ def _move_draws(
 ) -> None:
     """Write the coefficients' changes (K, n). Add those of the log-prior and the log-volume."""
     mode, contractions, shifts = motion
+    # The inverse of the map's determinant, and that minus 1.
+    compression, excess = fill_tile(1, 1), fill_tile(0, 1)
     for k in range(len(mode)):
         deviation, sign = posterior.standard_deviations[k], posterior.exponential_signs[k]
         deviation_change = probes.standard_deviations[probe, k]
         location, location_change = posterior.locations[k], probes.locations[probe, k]
         contraction = maximum(contractions[k] * deviation_change, _MIN_CONTRACTION)
-        log_volume, slope = 0 - log1p(contraction), contraction / (1 + contraction)
-        shift = shifts[k] / (1 + contraction)
+        excess += contraction * compression
+        compression *= 1 + contraction
+        reciprocal = 1 / (1 + contraction)
+        slope, shift = contraction * reciprocal, shifts[k] * reciprocal
         for draw in range(len(changes[k])):
             value = points.values[draw, k]
             step = shift - slope * (value - mode[k])
-            log_ratios[draw] += log_volume - step * (value + 0.5 * step)
+            log_ratios[draw] -= step * (value + 0.5 * step)
             change = location_change + deviation_change * (value + step) + deviation * step
             if sign:
                 # The larger of the two coefficients is the base, because the other may underflow.
@@ -220,6 +224,9 @@ def _move_draws(
                 decrease = base * expm1(minimum(change, 0 - change))
                 change = select_greater(change, 0, 0 - decrease, decrease)
             changes[k, draw] = clip(change, -MAX_OFFSET, MAX_OFFSET)
+    log_compression = log_near_one(compression, excess)
+    for draw in range(len(changes[0]) if len(mode) else 0):
+        log_ratios[draw] -= log_compression
 
 
 @compile_function
@@ -381,6 +388,8 @@ def _add_log_ratios(
 @compile_function
 def _average_ratios(pack: Pack, weights: Array, log_ratios: Array) -> Array:
     """Return the logarithm of each probe's weighted mean of exp(log_ratios)."""
+    if len(weights) == 1:
+        return transpose(log_ratios)[0]
     results = allocate_uninitialized(pack.arena, (len(log_ratios),), 1)
     log_weights = allocate_uninitialized(pack.arena, (len(weights),), 1)
     for draw in range(len(weights)):
