@@ -105,4 +105,4 @@ def test_mixed_logit_of_40_parameters_takes_few_queries():
     result = run_job(task, nodes, spec.epsilon, 0)
     assert result.estimate.converged, result.estimate.warnings
     assert sum(step.plan.is_search for step in result.steps) <= 8
-    assert len(result.steps) <= 18
+    assert len(result.steps) <= 12

@@ -32,6 +32,9 @@ class Tuning:
     max_move_share: float = 0.015
     # The cost of a Hessian after a short move, over that of one that only steers.
     last_hessian_ratio: float = 32.0
+    # After a move this short, a Hessian may cost that share, to replace the estimation's.
+    last_move_distance: float = 0.07
+    max_last_hessian_share: float = 0.08
     # The least curvature of a new axis and of a move, over the Hessian's noise.
     basis_floor: float = 0.5
     step_floor: float = 0.7

@@ -8,6 +8,7 @@ import itertools
 import math
 from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 
 from choiceledger.estimation.budget.funding import compute_hessian_share
@@ -68,9 +69,14 @@ def search_optimum(
     basis = WhiteningBasis(scales.basis, np.ones(size), hessian_norm)
     # A start that was given, or that an earlier search found, may be near the optimum.
     surrogate, distance = None, math.inf if (point == scales.default_start).all() else 0.0
+    hessian_cost = math.inf
     for round_index in itertools.count():
         blocks = _create_blocks(session, scales, basis, distance, round_index)
+        if round_index and not is_preliminary and distance < TUNING.last_move_distance:
+            blocks[1] = _fund_last_hessian(session, blocks[1], hessian_cost)
         measurement = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
+        errors = measurement.negative_hessian.compute_relative_errors()
+        hessian_cost = blocks[1].cost * float(np.median(errors)) ** 2
         if surrogate and surrogate.is_worse(measurement):
             surrogate.add_measurement(measurement)
         else:
@@ -96,8 +102,7 @@ def search_optimum(
         return SearchResult(point, basis)
     transform = measurement.basis.convert_step(basis.axes.T)
     hessian = transform_release(measurement.releases["hessian"], transform)
-    error = measurement.negative_hessian.compute_relative_errors().max()
-    is_regular = error < TUNING.search_hessian_error / 2
+    is_regular = errors.max() < TUNING.search_hessian_error / 2
     is_regular &= surrogate.gradient_noise < TUNING.search_tolerance / 8
     return SearchResult(point, basis, hessian, is_regular)
 
@@ -128,6 +133,17 @@ def _create_blocks(
         Block("hessian_norm", 1, 4 * hessian.first_knot, scalar_share),
         Block("score_squared_norm", 1, size / 4, scalar_share, SCALAR_LAYER_COUNT - 1),
     ]
+
+
+def _fund_last_hessian(session: FitSession, block: Block, unit_cost: float) -> Block:
+    """Return block with enough budget to serve the estimation, if that is affordable.
+
+    The estimation's queries wait for the largest node, so they should have no Hessian. unit_cost is
+    the share at which the previous one would have had a relative error of 1.
+    """
+    share = unit_cost / max(session.precision.hessian_error / 3, 1e-9) ** 2
+    is_affordable = block.cost < share < TUNING.max_last_hessian_share
+    return msgspec.structs.replace(block, cost=share) if is_affordable else block
 
 
 def _use_spare_iterations(
