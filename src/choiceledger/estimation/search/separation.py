@@ -16,7 +16,6 @@ from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.blocks import Block
-from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT
 
@@ -41,16 +40,12 @@ def find_separated_parameters(
     steps, penalties = _propose_steps(scales, inference)
     is_joint, is_unopposed = np.count_nonzero(steps, axis=1) > 1, np.ones(len(steps), bool)
     totals, precision, p_values = np.zeros(len(steps)), 0.0, np.zeros(len(steps))
-    # So few residents that only the last query finds them cannot bound a wide interval's flat side.
-    sides = INTERVAL_Z * inference.standard_errors * inference.compute_flat_side_ratios()
-    is_wide = (steps != 0) @ (sides > scales.units) & ~is_joint
     query_count = int(
         min(len(SEPARATION_QUERY_SHARES), session.remaining_step_count - reserved_step_count)
     )
     for index in range(len(SEPARATION_QUERY_SHARES))[-query_count:]:
         count, is_last = int(is_unopposed.sum()), index == len(SEPARATION_QUERY_SHARES) - 1
-        is_open = is_unopposed & (p_values <= _MAX_OPEN_P_VALUE) & ~is_wide
-        if count == 0 or (is_last and not is_open.any()):
+        if count == 0 or (is_last and p_values[is_unopposed].min() > _MAX_OPEN_P_VALUE):
             break
         share = SEPARATION_QUERY_SHARES[index] * session.remaining_share
         statistic = FitStatistic(
