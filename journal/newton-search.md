@@ -43,6 +43,28 @@ the trips beyond ten. Cells are the mean rounds of five searches, scaling includ
 
 The ladders of all parameters are one query instead of five. At epsilon 0.14, a gradient with three times the noise cut the search from 10.5% to 5.6% of the budget, but it ended twice as far from the optimum, so that was not kept.
 
+## Queries of a whole fit
+
+Each is one sequential round. These are single in-process fits of 400,000 residents, resampled from 3,000 (from 1,200 where starred), with the estimation's merged rounds.
+
+| Model | Before: queries; rounds | Now | Node time for 200 residents, s |
+|---|---|---|---|
+| `metro` (mean of four fits) | 36; 17 | 9.2 | 0.3 |
+| At epsilon 0.18 | 25 rounds | 13 | 0.55 |
+| With 40,000 residents | 48 rounds | 16 | 0.78 |
+| Its plain logit | 43 rounds | 11 | 0.15 |
+| Nested | | 12 | 1.1 |
+| Box-Cox logit* | | 16 | 3.0 |
+| Willingness-to-pay mixed* | | 16 | 6.7 |
+| Correlated mixed* | | 12, not converged | 3.9 |
+| 120 parameters, 19,200 residents from 400, epsilon 20 | 880 queries, on unsampled diaries | 10 | 8.2 |
+
+The correlation's estimate jumped by 0.09 between rounds. The copies of a diary share its simulation error, which is the likely cause; that was not isolated.
+The generic evaluator computes every pair of a Hessian on its own, so those families have few rounds but several times the node time. They should measure fewer Hessians, or get the tuned kernel's pairs.
+
+If the move is short and the budget allows, the search's last Hessian gets up to 8% of it, so that the estimation needs none. That saved 0.8 rounds, and cut the first query that waits for every node from 54 to 17 ms.
+Four draws instead of eight in the early moves saved no time.
+
 ## What failed
 
 On London's logit, with 20 seeds each; the default's median distance was 0.49.

@@ -13,6 +13,8 @@ from choiceledger.estimation.search import optimizer
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
+from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
+from choiceledger.queries.records import JobContext
 from choiceledger.simulation.synthetic.populations import generate_population
 from choiceledger.tasks.registry import forecast_precision
 
@@ -94,6 +96,15 @@ def test_plan_forecasts_the_iterations_of_a_large_fit():
     forecast = forecast_precision(task, result.context)
     assert len(result.steps) / 2 < forecast.iteration_count < 2 * len(result.steps)
     assert "with under 20 trips a resident" in forecast.precision_note
+
+
+def test_plan_forecasts_the_steps_of_a_wide_model():
+    """A fit of this case, which is too slow for a test, took 10 steps."""
+    case = CASES["wide"]
+    rho_units = convert_epsilon_to_rho_units(case.epsilon, DEFAULT_DELTA)
+    context = JobContext(0, rho_units, case.resident_count, 1.3)
+    forecast = forecast_precision(FitTask(case.model.format_model_text()), context)
+    assert forecast.iteration_count == pytest.approx(10, rel=0.25)
 
 
 def test_mixed_logit_of_40_parameters_takes_few_queries():

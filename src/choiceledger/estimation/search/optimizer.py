@@ -70,9 +70,16 @@ def search_optimum(
     # A start that was given, or that an earlier search found, may be near the optimum.
     surrogate, distance = None, math.inf if (point == scales.default_start).all() else 0.0
     hessian_cost = math.inf
+    if session.is_resumed:
+        # The job has searched already, but this basis is new.
+        max_share = max(max_share, session.spent_share + max_share / 2)
     for round_index in itertools.count():
         blocks = _create_blocks(session, scales, basis, distance, round_index)
-        if round_index and not is_preliminary and distance < TUNING.last_move_distance:
+        if (
+            round_index
+            and not (is_preliminary or scales.atlas)
+            and distance < TUNING.last_move_distance
+        ):
             blocks[1] = _fund_last_hessian(session, blocks[1], hessian_cost)
         measurement = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         errors = measurement.negative_hessian.compute_relative_errors()

@@ -28,6 +28,9 @@ SEPARATION_QUERY_SHARES = (1 / 64, 1 / 8, 1 / 2, 1 / 2)
 _QUERY_LEVELS = (3e-5, 7e-5, 2e-4, 7e-4)
 # The last query seldom reverses a higher p-value, so it is not worth its cost.
 _MAX_OPEN_P_VALUE = 0.1
+# In units. So few residents that only the last query finds them cannot limit the flat side of a
+# wider interval. A mode with 30 users mostly exceeds this, and one with 74 mostly does not.
+_MAX_OPEN_ERROR = 0.35
 # The query for one-sided intervals: its part of the remaining budget, the steps of each parameter's
 # path toward zero, and the chance that noise passes for a loss at any of them.
 _LIMIT_QUERY_SHARE, _PATH_STEP_COUNT, _LIMIT_LEVEL = 1 / 3, 6, 0.025
@@ -40,12 +43,15 @@ def find_separated_parameters(
     steps, penalties = _propose_steps(scales, inference)
     is_joint, is_unopposed = np.count_nonzero(steps, axis=1) > 1, np.ones(len(steps), bool)
     totals, precision, p_values = np.zeros(len(steps)), 0.0, np.zeros(len(steps))
+    is_wide = (steps != 0) @ (inference.conditional_errors > _MAX_OPEN_ERROR * scales.units)
+    is_wide &= ~is_joint
     query_count = int(
         min(len(SEPARATION_QUERY_SHARES), session.remaining_step_count - reserved_step_count)
     )
     for index in range(len(SEPARATION_QUERY_SHARES))[-query_count:]:
         count, is_last = int(is_unopposed.sum()), index == len(SEPARATION_QUERY_SHARES) - 1
-        if count == 0 or (is_last and p_values[is_unopposed].min() > _MAX_OPEN_P_VALUE):
+        is_open = is_unopposed & (p_values <= _MAX_OPEN_P_VALUE) & ~is_wide
+        if count == 0 or (is_last and not is_open.any()):
             break
         share = SEPARATION_QUERY_SHARES[index] * session.remaining_share
         statistic = FitStatistic(
