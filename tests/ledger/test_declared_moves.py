@@ -309,3 +309,12 @@ def test_import_ends_the_session_of_a_twin_with_the_previous_store(ledger):
     ledger.commit_entry(entries.NodeSigned("node-1", message, b""))
     assert ledger.apply_statement(1, delayed_session).error is ErrorCode.STALE
     assert 1 not in ledger.state.registry.sessions
+
+
+def test_lost_version_ends_the_session_that_a_twin_may_hold(running):
+    """The twin still has that version, and would answer the queries that follow from it."""
+    running.apply_statement(1, entries.DiariesImported(2, COLUMN_NAMES))
+    loss_index = running.apply_statement(1, entries.DiaryVersionLost(1)).index
+    assert (session := running.state.registry.sessions[1]).index > loss_index
+    running.apply_statement(1, entries.DiaryVersionLost(1))
+    assert running.state.registry.sessions[1] == session

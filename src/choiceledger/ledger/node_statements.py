@@ -170,7 +170,8 @@ class NodeStatements:
                 self._accept_move(node, statement)
             case entries.DiaryVersionLost():
                 self._require_declared_moves()
-                self._diary_versions.record_loss(node, statement.import_counter)
+                if self._diary_versions.record_loss(node, statement.import_counter):
+                    self._registry.end_session(node, self._state.applied_index)
             case entries.CopiesErased():
                 self._require_moves()
                 copies = map(self._consent.find_resident, statement.public_keys)

@@ -293,15 +293,19 @@ class NodeRegistry:
         )
         if statement.import_counter > node.import_counter and not statement.keeps_diaries:
             node.diary_index = self._max_diary_index = index
-            if self.rules.retains_diary_versions and node.last_session_index:
-                # A twin process may hold the session, and would answer from the previous store.
-                node.last_session_index = index
-                self.sessions.pop(node.index, None)
-                self.session_revision += 1
+            if self.rules.retains_diary_versions:
+                self.end_session(node, index)
         node.import_counter = statement.import_counter
         schema = fold_names(statement.column_names, self.rules.has_fixed_folding)
         node.column_names = self._schemas.setdefault(schema, schema)
         self._availability.clear()
+
+    def end_session(self, node: Node, index: int) -> None:
+        """A twin process may hold the session, and would answer from a store that is outdated."""
+        if node.last_session_index:
+            node.last_session_index = index
+            self.sessions.pop(node.index, None)
+            self.session_revision += 1
 
     def start_session(self, node: Node, statement: NodeSessionStarted, index: int) -> None:
         require(

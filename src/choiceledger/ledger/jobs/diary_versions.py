@@ -50,11 +50,17 @@ class DiaryVersions:
                 if _count_members(job, self.consent.get_roster(node.index).rows.tolist()):
                     job.population.retained_counters.setdefault(node.index, node.import_counter)
 
-    def record_loss(self, node: Node, import_counter: int) -> None:
+    def record_loss(self, node: Node, import_counter: int) -> bool:
+        """Return whether any job read that version."""
         roster = self.consent.get_roster(node.index)
-        for job in self._iterate_readers():
-            if job.population.retained_counters.get(node.index) == import_counter:
-                self._read_current_store(job, node, _count_members(job, roster.rows.tolist()))
+        jobs = [
+            job
+            for job in self._iterate_readers()
+            if job.population.retained_counters.get(node.index) == import_counter
+        ]
+        for job in jobs:
+            self._read_current_store(job, node, _count_members(job, roster.rows.tolist()))
+        return bool(jobs)
 
     def record_move(self, node: Node, source: Node, rows: BitMap, is_rename: bool) -> None:
         """Call this before the residents at rows join the roster of node."""
