@@ -68,7 +68,12 @@ def main(node_count):
             time.sleep(RECOVERY_SECONDS)
             model_path = workspace.directory / "population" / "model.toml"
             job_id = client.submit_fit(
-                model_path, purpose=DEMO_PURPOSE, epsilon=1, iterations=2000, proposer="plain"
+                model_path,
+                purpose=DEMO_PURPOSE,
+                epsilon=1,
+                iterations=2000,
+                proposer="plain",
+                outage_tolerance_percent=5,  # The frozen nodes would look like an outage.
             ).job_id
             time.sleep(8)
             freeze_time, ready_counts = freeze_relays(cluster, relays[index : index + 2])

@@ -46,9 +46,10 @@ def get_row(page, text):
 
 
 def test_names_need_a_valid_token(site, page):
+    finished_count = sum(job.state == "finished" for job in site.cluster.client.list_jobs())
     open_status(site, page)
     expect(page.locator("#stoppable")).to_contain_text("any one of operator-0, operator-1")
-    expect(page.locator("#job-counts")).to_contain_text("1 finished")
+    expect(page.locator("#job-counts")).to_contain_text(f"{finished_count} finished")
     expect(page.get_by_text("choiceledger status --link")).to_be_visible()
     open_status(site, page, site.token[:-8])
     expect(page.locator("#sign-in")).to_contain_text("the monitoring token is malformed")
