@@ -90,6 +90,18 @@ The direct release resolves a large difference, but its noise is set by the batc
 - Thirty members average out the noise, but not the cap, which shortens every difference by about a tenth. Without an allowance for it, coverage was 55% in some searches. With it, it is 98%.
 - An uncapped difference cannot be covered: in the model above, 14 residents hold 7% of it.
 
+## Time
+
+Once an ordinary `metro` fit took a third of its earlier time, 200 variants took 61 fits. A profile showed 20,000 kernel calls of 19 diaries each. A wide query is computed in small batches of rows, and each call prepared its candidates again,
+because a batch's 70 sets evicted one another from a cache of four. That work was also marked as a fixed cost for the padding, although its count grew with the rows. A query now owns its cache. With that, fewer draws for the last moves and the ranking,
+and a benchmark whose calls have a node's number of rows for fits too, it is 22 to 25 fits. I did not measure the three separately. By the kernel's own timings, the draws save about a fifth.
+
+A member takes two iterations, one of which only corrects its start. Untried: predicting that correction for later batches from the first one's, which would save up to a quarter.
+
+## One variant
+
+`--start-from` has no batch to share a release with. With 10% added to the base's variance, a variant that drops one significant term of `metro` cost 0.08 to 0.44 of a fit. One term's differences have a heavy tail, so their cap is about 7 times their mean norm, where a batch's is 4.
+
 ## What it does not do
 
 - A member that *adds* a term to an earlier job's model has no control for that coordinate, so `--start-from` gives it only a warm start. Measuring the new columns of the Hessian and the new scores at the base's point would make it a member too.
