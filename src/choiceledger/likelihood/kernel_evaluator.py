@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
+from choiceledger.base.query_caches import cache_per_query
 from choiceledger.base.transactions import defer_update
 from choiceledger.likelihood.interface import MAX_SINGLE_DRAW_COUNT, LogLikelihoods
 from choiceledger.likelihood.kernel.batches import Batch, SamplingPlan, evaluate_batch
@@ -307,7 +308,7 @@ def _decode_array(terms: Terms, data: bytes) -> NDArray[np.float64]:
     return np.frombuffer(data).reshape(-1, len(terms.parameter_positions))
 
 
-@functools.lru_cache(maxsize=4)
+@cache_per_query
 @count_as_fixed_cost()
 def _build_query(
     terms: Terms, candidate_bytes: bytes, probe_bytes: bytes, is_expansion: bool
@@ -319,7 +320,7 @@ def _build_query(
     return (build_candidates(terms, candidates), differences), positions
 
 
-@functools.lru_cache(maxsize=4)
+@cache_per_query
 @count_as_fixed_cost()
 def _group_candidates(
     candidate_count: int, anchors: tuple[int, ...]
@@ -340,7 +341,7 @@ def _group_candidates(
     return owners, [(group, np.flatnonzero(is_probe & (owners == group[0]))) for group in groups]
 
 
-@functools.lru_cache(maxsize=4)
+@cache_per_query
 @count_as_fixed_cost()
 def _has_deviations(terms: Terms, candidate_bytes: bytes) -> bool:
     return bool(terms.expand_parameters(_decode_array(terms, candidate_bytes))[1].any())
