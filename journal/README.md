@@ -30,7 +30,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [underfunded-fits](underfunded-fits.md) | When a fit stops early, one-sided intervals, and the range that `plan` forecasts |
 | [joint-hessian-release](joint-hessian-release.md) | A move, its score and its whole Hessian are one query, whose candidates nodes derive |
 | [newton-search](newton-search.md) | A Hessian with every move halves the rounds of a search, for a third of its budget |
-| [nest-coordinates](nest-coordinates.md) | Clipping hid the curvature along a nest's ridge. With curved axes, London's nest converges in 86 of 100 fits |
+| [nest-coordinates](nest-coordinates.md) | Clipping hid the curvature along a nest's ridge. With curved axes, London's nest converges in 92 of 100 fits |
 | [nonlinear-charts](nonlinear-charts.md) | Charts on synthetic reference trips replaced a transform for each formula. Terms with two inner parameters converge; a negative power of a distance lost |
 | [given-models-and-evaluation](given-models-and-evaluation.md) | A new mode is a copy that reads private columns; a paired difference needs one more product for each cell; a quantile narrows its range in three stages |
 | [weak-nonlinear-terms](weak-nonlinear-terms.md) | That power needed reference trips with tails, short axes and a finer search, not correlated columns. A term too weak to chart keeps one shape |

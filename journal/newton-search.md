@@ -59,11 +59,34 @@ Each is one sequential round. These are single in-process fits of 400,000 reside
 | Correlated mixed* | | 12, not converged | 3.9 |
 | 120 parameters, 19,200 residents from 400, epsilon 20 | 880 queries, on unsampled diaries | 10 | 8.2 |
 
+A binary logit of 128 parameters and 1,500 residents converged on a local cluster in 12 queries, at epsilon 500.
+
 The correlation's estimate jumped by 0.09 between rounds. The copies of a diary share its simulation error, which is the likely cause; that was not isolated.
 The generic evaluator computes every pair of a Hessian on its own, so those families have few rounds but several times the node time. They should measure fewer Hessians, or get the tuned kernel's pairs.
 
 If the move is short and the budget allows, the search's last Hessian gets up to 8% of it, so that the estimation needs none. That saved 0.8 rounds, and cut the first query that waits for every node from 54 to 17 ms.
 Four draws instead of eight in the early moves saved no time.
+
+## Accuracy
+
+On 13 survey specifications with 20,000 residents and 30 fresh seeds, 382 of 390 fits converged, and the 104 coefficients covered the capped estimate in 98.6% of cases; none was rejected. The median error was 2.85 sampling errors and the width 3.21.
+Seven of the eight failures were Canada's rare bus, whose separation test had lost its last query; that query is now skipped only for much wider intervals.
+
+These have the same 20 seeds before and after, with other changes of the estimation in between. Cells are converged / error / queries; an error is good to about 8%.
+
+| Case | Before | After |
+|---|---|---|
+| London's logit, 5,891 households, epsilon 1.5 | 15 / 2.38 / 76 | 19 / 2.40 / 20 |
+| `london_lognormal` | 10 / 5.70 / 99 | 18 / 3.35 / 21 |
+| `canada_rich` | 19 / 3.37 / 60 | 18 / 3.61 / 20 |
+| `optima_rich` | 18 / 3.70 / 68 | 19 / 3.94 / 18 |
+| `mtc_small` | 20 / 2.87 / 55 | 20 / 3.12 / 17 |
+| `mtc`, 200,000 residents | 19 / 3.62 / 154 | 18 / 2.83 / 25 |
+| `swissmetro_lognormal` | 20 / 3.85 / 33 | 20 / 3.52 / 18 |
+| `small` | 20 / 1.64 / 33 | 20 / 1.48 / 16 |
+| `town` | 20 / 1.43 / 43 | 20 / 1.46 / 16 |
+| `rare_mode` | 20 / 1.52 / 53 | 20 / 1.85 / 19 |
+| `rare_attribute` | 17 / 1.72 / 50 | 17 / 1.92 / 18 |
 
 ## What failed
 

@@ -22,9 +22,9 @@ from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
-# A noisy basis follows only about two thirds of a long ridge. Up to twice the true elasticity is
-# still better than none.
-_ELASTICITY_FACTOR = 1.5
+# A noisy basis follows as little as half of a long ridge. Twice the true elasticity is no worse
+# than none, and matters only where the ridge is long.
+_ELASTICITY_FACTOR = 2.0
 
 
 @dataclass(frozen=True)
