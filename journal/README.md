@@ -105,6 +105,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [link-replacement](link-replacement.md) | A new link changes only the signing key, and the old link, the record and the audit all show it |
 | [yearly-increase](yearly-increase.md) | An entry of the leader adds a signed amount on a signed date, so a revocation needs no clock |
 | [institution-quotas](institution-quotas.md) | A quota counts the sum of an institution's jobs, so no move or revocation affects it |
+| [ledger-scale](ledger-scale.md) | At 4 million residents, a step takes 25 ms instead of 81, and the state 1 GiB instead of 3 |
 
 ## Clients and residents
 
