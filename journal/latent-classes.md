@@ -52,6 +52,8 @@ measurements as if the likelihood were quadratic, because it took the classes' c
 | An eighth | 19 of 20, but 4 of 20 against 17 in a well-separated case | 95% | 4.4 |
 | **A third, and one more search with those units** | 39 of 40 | 95% | 3.1 |
 
+On 60 fresh seeds the kept version converged in 58 and covered 96%, the worst at 4.0. The well-separated case at epsilon 0.8 converged in 57, the worst at 2.7.
+
 Partly converged fits had also kept an interval for one class's coefficient, up to 9.9 standard errors off, while a share was undetermined.
 Now one undetermined parameter of a class or a membership withholds them all.
 

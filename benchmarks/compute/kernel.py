@@ -21,6 +21,7 @@ from pathlib import Path
 import numba
 import numpy as np
 
+from choiceledger.likelihood.interface import MAX_SINGLE_DRAW_COUNT
 from choiceledger.likelihood.kernel.arrays import (
     Arena,
     allocate_array,
@@ -204,7 +205,8 @@ def main() -> None:
         if method == evaluator.score_candidates:
             operation_count = per_candidate * len(values)
         elif method in (score_probes, score_first_differences):
-            subsample_size = draw_counts[0] // 4 if method == score_probes else 1
+            has_several = method == score_probes and draw_counts[0] > MAX_SINGLE_DRAW_COUNT
+            subsample_size = draw_counts[0] // 4 if has_several else 1
             per_probe = count_probe_operations(model, subsample_size)
             operation_count += per_candidate + (len(values) - 2) * per_probe
         result = {
