@@ -17,6 +17,12 @@ def normalize_task(task: InlineTask) -> dict[str, Any]:
     return fields
 
 
+def omit_later_fields(request: dict[str, Any]) -> dict[str, Any]:
+    """Drop the unset fields of a task's request that stored request hashes do not cover."""
+    later_name = "between" if request["kind"] == "tabulate" else "filter"
+    return {name: x for name, x in request.items() if name != later_name or x is not None}
+
+
 def _omit_defaults(fields: dict[str, Any]) -> dict[str, Any]:
     return {
         name: value

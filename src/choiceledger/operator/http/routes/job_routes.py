@@ -25,6 +25,7 @@ from choiceledger.ledger.entries import (
 )
 from choiceledger.ledger.jobs.job_table import was_read
 from choiceledger.ledger.jobs.records import Job, get_chosen_id
+from choiceledger.ledger.legacy.tasks import omit_later_fields
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.residents.consent import DataUse
 from choiceledger.model.errors import ModelError
@@ -137,7 +138,8 @@ async def _commit_submission(call: Call, entry: JobSubmitted) -> None:
 
 
 def _hash_request(request: api.JobRequest) -> bytes:
-    fields = request.purpose, request.task, request.epsilon, request.delta, request.sample
+    task = omit_later_fields(msgspec.to_builtins(request.task))
+    fields = request.purpose, task, request.epsilon, request.delta, request.sample
     # A request without a precision keeps the hash that earlier releases stored.
     precision = (request.precision,) if request.precision else ()
     return hashlib.sha256(msgspec.msgpack.encode(fields + precision)).digest()
