@@ -23,10 +23,8 @@ import numpy as np
 from benchmarks.accuracy.coverage import summarize_coverage
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.catalogs import CATALOGS, convert_to_diaries, fit_logit
-from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
-from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.tasks.search.catalog import expand_files
 from choiceledger.tasks.search.record import SearchTask
@@ -49,16 +47,16 @@ def load_case(name, variant_count):
 
 
 @functools.cache
-def compute_capped_shifts(name, variant_count, resident_count, rho_units):
-    """Return each member's capped optimum, which the intervals are for, minus its plain one."""
+def compute_capped_shift(name, variant_count, index, capped_fraction):
+    """Return a member's capped optimum, which its intervals are for, minus its plain one."""
     task, diaries, fits = load_case(name, variant_count)
-    fraction, shifts = count_capped_residents(rho_units, resident_count) / resident_count, []
-    for member, fit in zip(task.list_members(), fits, strict=True):
-        start = [fit.estimates[parameter] for parameter in member.parameter_names]
-        model = parse_model(member.model_text)
-        pooled = fit_pooled(model, diaries, start=start, capped_fraction=fraction, thread_count=1)
-        shifts.append(dict(zip(member.parameter_names, pooled.estimates - start, strict=True)))
-    return shifts
+    member = task.list_members()[index]
+    start = [fits[index].estimates[parameter] for parameter in member.parameter_names]
+    model = parse_model(member.model_text)
+    pooled = fit_pooled(
+        model, diaries, start=start, capped_fraction=capped_fraction, thread_count=1
+    )
+    return dict(zip(member.parameter_names, pooled.estimates - start, strict=True))
 
 
 def run_trial(name, variant_count, resident_count, epsilon, seed):
@@ -74,10 +72,14 @@ def run_trial(name, variant_count, resident_count, epsilon, seed):
     start_seconds = time.process_time()
     job = run_job(task, nodes, epsilon, seed)
     seconds, results = time.process_time() - start_seconds, decode_results(job.estimate.members)
-    shifts = compute_capped_shifts(name, variant_count, len(rows), job.context.rho_units)
     scale, coefficients = np.sqrt(diaries.resident_count / len(rows)), {}
-    for member, result, fit, shift in zip(task.list_members(), results, fits, shifts, strict=True):
+    for index, (member, result, fit) in enumerate(
+        zip(task.list_members(), results, fits, strict=True)
+    ):
         if result.estimate.converged:
+            # Rounding lets the seeds share the pooled fits.
+            capped_count = 4 * round(result.estimate.statistics["capped_resident_count"][0] / 4)
+            shift = compute_capped_shift(name, variant_count, index, capped_count / len(rows))
             items = member.parameter_names, result.values, result.estimate.standard_errors
             for parameter, value, error in zip(*items, strict=True):
                 unit = scale * fit.standard_errors[parameter]
@@ -148,9 +150,7 @@ def summarize_trials(trials):
 @click.option("--first-seed", default=0)
 def main(names, variant_count, resident_count, epsilon, seed_count, first_seed):
     for name in names or CATALOGS:
-        count = resident_count or load_case(name, variant_count)[1].resident_count
-        rho_units = convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
-        compute_capped_shifts(name, variant_count, count, rho_units)
+        load_case(name, variant_count)
         trial = functools.partial(run_trial, name, variant_count, resident_count, epsilon)
         with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
             trials = pool.map(trial, range(first_seed, first_seed + seed_count), 1)
