@@ -90,6 +90,12 @@ The direct release resolves a large difference, but its noise is set by the batc
 - Thirty members average out the noise, but not the cap, which shortens every difference by about a tenth. Without an allowance for it, coverage was 55% in some searches. With it, it is 98%.
 - An uncapped difference cannot be covered: in the model above, 14 residents hold 7% of it.
 
+## Coverage
+
+My first benchmark compared each member with the optimum capped as for the whole job's epsilon. A member states its base's cap, which is higher when several bases share the budget, and seven coefficients of a mixed catalog were wrongly rejected.
+With each member's own cap those pass, and three others fail. For Swissmetro's time, an ordinary fit of the same model on the same seeds is as biased: a mean of -1.36 standard errors, against -1.40. For London's cost, an ordinary fit is 1.6 sampling standard errors low,
+and a member 2.4, at a width of 2.2. I did not find where the difference comes from.
+
 ## Time
 
 Once an ordinary `metro` fit took a third of its earlier time, 200 variants took 61 fits. A profile showed 20,000 kernel calls of 19 diaries each. A wide query is computed in small batches of rows, and each call prepared its candidates again,
