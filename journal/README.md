@@ -282,6 +282,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ### `ledger/`
 
+- [A twin answers from a version that the ledger has given up](bug-twin-answers-from-lost-version.md)
 - [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
 - [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
 - [`audit queries --node` omitted a moved resident's earlier queries](bug-audit-hides-moved-resident.md)

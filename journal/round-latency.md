@@ -50,3 +50,12 @@ After each answer, a job kept its turn on a node for 500 ms or more, idle, so th
 its institution has credit, or if the other step is over 4 times its whole query.
 
 Equal shares by institution would give a fit behind a batch half of each node, and so twice its time plus a step for every round, which misses the target by construction. The credit of 10 s makes a short fit go first.
+
+On 12 production nodes and 3 shared cores, with one run each, at load averages of 24 to 70:
+
+| Version | One fit, s | Fits a minute: one at a time; 16 at once | A fit behind a batch, s |
+|---|---|---|---|
+| Shares by institution | 7.0 to 8.2 | 7.8; 8.5 | 7.5 to 8.7, behind 20 |
+| Without idle turns and the grace period, and with other changes to the fit and the nodes | 3.4 to 4.9 | 13.3; 16.2 | 4.4 to 4.9, behind 32 |
+
+Concurrency went from 9% to 22% more. One fit already keeps those cores busy for most of its time, so the gain on separate machines should be larger; it was not measured.
