@@ -58,3 +58,11 @@ The production estimator, on the same scores. Cells are the actual error / the r
 
 The noise is within 5% of the oracle's. What costs the factor of two is the bias bound, about 0.7 at every budget, where the true bias is 0.3. `metro`'s third layer turns from the second by a sine of 0.38, but that layer is under two standard deviations long
 in 40 dimensions, so no fit can measure the turn. The last row would save a quarter of the rho. It was not kept, because the constant protects the surveys' coverage, and they were not measured with it.
+
+Three whole fits of `metro` cost 0.0013, 0.0020 and, at precision 1.7, 0.0017. That is about 100 accepted fits from epsilon 3, against a target of 300. The overhead is no longer the bottleneck: everything but the scores and their norms takes 9% to 13%.
+A population of 8,000 residents copied 50 times cost 0.0023, and misleads: the copies make every clipping error coherent.
+
+## Fewer rounds
+
+Rounds used to merge only if the final noise would be under half the sampling error. They now merge once the Hessian is within its tolerance and the basis is whitened, also if a heavy tail keeps the matrices in each round.
+At epsilon 1, `metro` then has 3 queries that wait for every node, not 9, and the plain logit 6, not 9 (one seed each). On 144 fits of three surveys with 200,000 residents, the error went from 1.37 to 1.27, the width from 1.55 to 1.58, and the coverage from 97.3% to 96.8%.

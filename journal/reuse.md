@@ -11,7 +11,7 @@
 The record has a version, and one of another version is only a start. It goes into the result and into the next job's task, and keeps the latest rounds that fit into 4 MiB. Nodes receive a task once.
 
 An extension is the same code as a fit that raises its budget, or that [measures again after a change](late-changes.md): the session starts with the earlier cost as spent, and with the ledger's count of the residents who have left since.
-It repeats the separation and information tests, so even an extension that needs nothing costs about 6% of its base.
+It repeats the separation and information tests, so even an extension that needs nothing costs something. That was at first 6% of its base, so the reuse of a fit of epsilon 10 cost more than a new default fit. It is now at most about a quarter of a new fit.
 
 **Departures.** An exact match of the populations would forbid nearly every reuse, at 1,000 revocations an hour. Ignoring them would describe residents who have left. So the old sums get the allowance of any earlier round: those who left may differ by two standard
 deviations between residents. That is cautious. If they were a random sample, a share d would move the estimate by √d standard errors, not by d √n. With 400,000 residents, 700 departures halve the old sums' worth. A measured allowance would need a release about residents who have revoked, which is not possible.
