@@ -97,3 +97,8 @@ With 1% of the budget the cap is at about 200 residents.
 - If 0.4% of the costs are misreported tenfold, about 70 residents lie just below the detection limit. Their coefficient covered the capped estimate in 30 of 36 fits when 60 were capped.
 - A rare mode's random constant with two trips a resident had standard errors of 0.7 to 4.1 in six fits (before: 0.7 to 7.1, and one failure). `test_narrow_normal_coefficients_are_estimated_from_two_trips_each` shows it.
 - A Hessian that the search measured without the slowest tenth can be a ninth too large. That leaves a coverage of at least 93.7%, so its factor was removed without a substitute.
+
+## Open: the count is too low for some budgets
+
+At epsilon 1.7 with 20,000 residents, `swissmetro_rich`'s `b_time_sm` covers its capped estimate in 31 of 40 fits (27 of 40 before the reserve and the new search). The count is then 49. In sampling standard errors, the capped estimate lies 0, 3.0, 4.3 and 4.6 below the
+plain optimum for counts of 25, 49, 80 and 160. Most fits end 4 to 5.5 below it, half of them with a standard error under 1. So they cap about 100 residents, whom a test in 15 dimensions does not detect. A count that grows with the number of parameters would probably cover. It has not been tried.
