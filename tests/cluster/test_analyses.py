@@ -280,3 +280,14 @@ def test_tabulation_has_differences_expressions_and_quantiles(cluster, trips):
     )
     expected = (trips.cost_drive + trips.cost_transit).mean()
     assert statistics["mean.(cost_drive + cost_transit)"].value == pytest.approx(expected, abs=0.01)
+
+
+def test_fit_is_exported_as_an_activitysim_component(cluster, fit, tmp_path):
+    path = tmp_path / "tour_mode_choice.csv"
+    result = cluster.run_command("job", "export", fit.reference, path, "--format", "activitysim")
+    assert result.returncode == 0, result.stderr
+    assert {"drive", "transit"} <= {*pd.read_csv(path, comment="#")}
+    assert path.with_suffix(".yaml").exists()
+    table = pd.read_csv(tmp_path / "tour_mode_choice_coefficients.csv", index_col=0, comment="#")
+    [value] = table.value[table.index.str.endswith("b_time")]
+    assert value == pytest.approx(fit.estimates["b_time"])

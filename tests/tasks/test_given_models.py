@@ -115,7 +115,7 @@ def test_bad_new_mode_is_refused(changes, message):
         (None, None, "no value for asc, b_time"),
         (VALUES | {"b_tme": 1}, None, "no free parameter 'b_tme'"),
         (VALUES | {"asc": np.nan}, None, "asc = nan is outside"),
-        (VALUES, FRAME.iloc[:1], "one row and column for each"),
+        (VALUES, FRAME.iloc[:1], "one labelled row and column for each"),
         (VALUES, FRAME * np.array([[1, 0], [1, 1]]), "not symmetric"),
         (VALUES, FRAME * np.array([[1, 9], [9, 1]]), "not positive semidefinite"),
     ],

@@ -61,9 +61,9 @@ def create_given_model(
         raise JobError("give either a covariance or standard errors")
     matrix: Any = np.zeros(0)
     if covariance is not None:
-        if not sorted(covariance.index) == sorted(covariance.columns) == sorted(values):
+        if [sorted(x) for x in getattr(covariance, "axes", ())] != [sorted(values)] * 2:
             raise JobError(
-                f"the covariance needs one row and column for each of {', '.join(values)}"
+                f"the covariance needs one labelled row and column for each of {', '.join(values)}"
             )
         matrix = covariance.loc[[*values], [*values]].to_numpy(float)
     elif standard_errors is not None:
