@@ -70,3 +70,8 @@ A peak at age 35 and a trough at 66 fit almost equally. With a whitened size nea
 
 A chart needs a term of some size, so a smaller one is enlarged to 0.15. The scan then removed that term with another chart's weights, which left the constant off. Its gradient passed for a slope of up to 0.19 in 6 of 30 fits of
 a null `b * (age + m) ** k`. A second query along the step confirmed the gain, which ruled out a wrong step length. The scan now starts from the linear search's own optimum, and none of the 30 passes.
+
+## A typical value at the column's maximum
+
+One bell curve in about 150 ended without any interval. Its typical age had been measured as 79.7 in a range that ends at 80, so half of the reference trips were clipped to 80, and a narrow peak there was the most regular start.
+A measured median is now at most two thirds of the way to the maximum.

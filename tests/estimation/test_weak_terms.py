@@ -28,6 +28,12 @@ def test_curve_whose_maximum_is_at_infinity_leaves_no_parameter_wrong(seed):
     assert (z_scores < 3.5).all(), z_scores
 
 
+def test_typical_value_near_the_maximum_of_a_column_leaves_a_usable_start():
+    result, z_scores = run_trial("bell_curve_1", 12_000, 1.5, 810_020)
+    assert np.isfinite(compute_intervals(result)[:, 3:5]).all(), result.estimate.warnings
+    assert (z_scores < 3.5).all(), z_scores
+
+
 @pytest.mark.parametrize(
     ("name", "seed"),
     [("bell_curve_0.6", 810_008), ("bell_curve_0.6", 810_012), ("bell_curve_1", 810_024)],

@@ -52,6 +52,8 @@ _NEGLIGIBLE_FACTOR = 1e-3
 # If every resident has a zero, this fraction of the rows gets one, before their calibration.
 _ZERO_ROW_FRACTION = 0.3
 _CRITICAL_Z = 3.0
+# Of the way from a column's minimum to its maximum.
+_MAX_MEDIAN_FRACTION = 2 / 3
 
 
 @dataclass(frozen=True)
@@ -111,7 +113,16 @@ def measure_columns(
                 trials = unknowns + factor * steps
                 losses = _compute_losses(draw_trips(trials[:, None, None]), trials, observations)
                 unknowns = trials[np.argmin(losses + np.sum((trials / stddevs) ** 2, axis=1))]
-    return adjust_columns(unknowns)
+    return {name: _limit_magnitude(item) for name, item in adjust_columns(unknowns).items()}
+
+
+def _limit_magnitude(column: ColumnDistribution) -> ColumnDistribution:
+    """A median near the maximum clips half of the rows to it, so a narrow peak there seems wide."""
+    lower, upper = column.limits.minimum, column.limits.maximum
+    if lower is None or upper is None or lower < 0:
+        return column
+    limit = lower + _MAX_MEDIAN_FRACTION * (upper - lower)
+    return replace(column, magnitude=np.minimum(column.magnitude, limit))
 
 
 def measure_zero_fractions(
