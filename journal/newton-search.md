@@ -88,6 +88,9 @@ These have the same 20 seeds before and after, with other changes of the estimat
 | `rare_mode` | 20 / 1.52 / 53 | 20 / 1.85 / 19 |
 | `rare_attribute` | 17 / 1.72 / 50 | 17 / 1.92 / 18 |
 
+On 60 further seeds, `rare_mode`'s error rose from 1.58 to 1.72, at the same width and coverage. The reserve for late changes explains at most a quarter of that; the rest is unexplained.
+Canada converged in 56 of 60, against 36 of 40 before. `rare_attribute` converged in 26 of the manual's 30 seeds, against 28.
+
 ## What failed
 
 On London's logit, with 20 seeds each; the default's median distance was 0.49.
