@@ -66,6 +66,10 @@ Six synthetic models had 30 private fits each, on fresh seeds from 810,000, with
 the labels in order; their 47 coefficients covered 96.4%, the worst 27 of 30, and the largest error was 3.7 standard errors. The cross-nested logit converged in 29 of 30,
 and covered 94.0%, the worst 26 of 29. The other fit reported every parameter as unidentified.
 
+That run preceded the second fix above, and the search that measures a Hessian at every move. Repeated after both, on seeds from 850,000, 179 of 180 fits converged. The five cases
+with 30 covered 95.8%, and the largest error was 3.6. The worst coefficient was the allocation of cross-nested classes, at 24 of 30, which the test with Holm's correction does not reject.
+In both runs the modes' constants were high by 0.1 to 0.6 standard errors on average. I did not find whether the cap causes that.
+
 At epsilon 2 with 20,000 residents, four private fits of each hard case were compared with `pooled` on the same diaries:
 
 | Case | Converged | Largest difference, in private standard errors |
