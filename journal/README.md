@@ -60,6 +60,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [data-dictionary](data-dictionary.md) | A shared dictionary refuses the units and codes that gave converged, wrong estimates |
 | [node-cpu](node-cpu.md) | Noise, not the kernel, dominated a mean node's CPU time. The first round of changes cut the rest from 601 to 479 ms a fit |
 | [node-memory](node-memory.md) | Loading kernels without the compiler, and SciPy lazily, cut a node from 265 to 130 MiB. The target for `metro` was missed |
+| [padding-cost](padding-cost.md) | A sample and a capacity that follow the node cut a small node's CPU time to a third. Dummy diaries cost less, but leak |
 | [node-shards](node-shards.md) | A large node uses processes, since threads overran the padding: 0.43 s a query instead of 1.13 |
 | [node-disks](node-disks.md) | Erasure overwrites in place on a full disk. A backup reads one snapshot: 300 MiB in 3 s under writes |
 | [import-batches](import-batches.md) | The host names a batch; without a name, only identifiers and calendar days decide |
@@ -133,6 +134,8 @@ Each entry records a design decision, the options and their measurements. Figure
 | [second-release-performance](second-release-performance.md) | The measurements of release 0.2.0, with its missed targets |
 | [annealing-at-scale](annealing-at-scale.md) | On 12 node hosts, the default fit of `metro` takes 69 to 89 s, and `newton` 20 to 25 s |
 | [standard-setting](standard-setting.md) | On 486 one-core hosts, the default fit of `metro` takes 23 to 27 s against a target of 15. Its dependent moves take half |
+| [nodes-per-process](nodes-per-process.md) | Simulated nodes that share a process need a seventh of the memory |
+| [package-layout](package-layout.md) | The layout of the source, and a task stored as kind, version and bytes |
 | [where-the-time-goes](where-the-time-goes.md) | With 2,000 production nodes the main job takes 47 to 50 s, 8 times its limit, mostly for padding |
 
 ## Bugs

@@ -1,7 +1,7 @@
 # Padding the time of a node's answer
 
 Two choices below were later reversed: the [capacity](bug-diary-changes-capacity.md) is now fixed, and padding
-[consumes CPU time](bug-crowded-core-shows-trip-total.md).
+[consumes CPU time](bug-crowded-core-shows-trip-total.md). The [sample and the minimum](padding-cost.md) have changed too.
 
 ## Problem
 

@@ -108,3 +108,21 @@ Nothing points at the operators, the relays or the disks yet.
 - The estimate for busy hosts had been 75 to 110 s, and one run gave 74.
 - A first version counted an answer as sealed if it arrived before the seal's time. The ledger's time is a median of
   clocks, so that dropped the last node of most rounds. The table now reads the seal's nodes.
+
+## After the first changes
+
+These are from the [slice](../docs/performance.md#a-slice-on-one-machine), not the standard setting. A fit fell from 106 to 42 s (medians of three), and from 53 queries to 11,
+through [padding](padding-cost.md), [one query for a Hessian](joint-hessian-release.md), the [new search](newton-search.md), [pairs in the kernel](hessian-pairs.md)
+and [rounds without timers](round-latency.md). Those entries give each change's own gain. The median node spends a fifth of its former CPU time, but the largest over half, and that is 80% of the fit.
+
+One such node of 4,000 residents, in one process on a machine about twice as fast, in CPU seconds:
+
+| Part | Queries | Real work | Budget |
+|---|---|---|---|
+| The design | | 0.15 | 0.7 |
+| Scaling | 1 | 0.3 | 0.7 |
+| Search, each with a Hessian | 5 | 2.2 | 4.5 |
+| Estimation with a Hessian | 2 | 2.1 | 4.4 |
+| Estimation of scores | 3 | 0.6 | 1.0 |
+
+So the Hessians are four fifths of what remains, and padding doubles them.

@@ -46,7 +46,7 @@ def time_queries(task, diaries, plans):
 
 @click.command(help=__doc__)
 @click.option("--residents", "resident_counts", multiple=True, default=[30, 200, 1200])
-@click.option("--repeats", "repeat_count", default=9)
+@click.option("--repeats", "repeat_count", default=40)
 def main(resident_counts, repeat_count):
     warm_up()
     retain_freed_memory()
@@ -55,9 +55,15 @@ def main(resident_counts, repeat_count):
         others = list_profiles(count - 1)["typical"]
         capacity = FixedCapacity().compute_node_capacity(count)
         cases = [add_dummy_diaries(np.r_[others, each], capacity) for each in TARGET_TRIP_COUNTS]
-        cases = [create_diaries(source, x) for x in (*cases, list_slot_lengths(count, capacity))]
-        runs = [[time_queries(task, each, plans) for each in cases] for _ in range(repeat_count)]
-        baseline, *neighbours, slots = np.min(runs, axis=0)
+        cases = [create_diaries(source, each) for each in cases]
+        seconds = np.zeros((repeat_count, len(cases)))
+        for repeat, row in enumerate(seconds):
+            for index in np.roll(range(len(cases)), repeat):
+                row[index] = time_queries(task, cases[index], plans)
+        baseline, *neighbours = np.median(seconds, axis=0)
+        slots = time_queries(
+            task, create_diaries(source, list_slot_lengths(count, capacity)), plans
+        )
         shifts = ", ".join(
             f"{length} trips {seconds / baseline - 1:+.1%}"
             for length, seconds in zip(TARGET_TRIP_COUNTS[1:], neighbours, strict=True)

@@ -223,3 +223,11 @@ def test_32_alternatives_match_a_direct_computation(is_nested):
     np.testing.assert_allclose(
         result.log_likelihoods + result.differences[0], expected.sum(1), 1e-5
     )
+
+
+@pytest.mark.xfail(strict=True, reason="classes that the diaries lack use the whole budget")
+def test_fit_of_classes_that_cannot_be_separated_stops_early():
+    diaries = CLASS_FAMILIES["two_classes"].generate_diaries([8] * 8000)
+    result = run_job(FitTask(CLASS_FAMILIES["three_classes"].model_text), diaries, 4.0, 0)
+    spent_units = sum(step.plan.rho_units for step in result.steps)
+    assert spent_units < (spent_units + result.steps[-1].remaining_rho_units) / 10
