@@ -12,6 +12,6 @@ of memory are global to a process. A local cluster's padding protects nothing fr
 | 1 | 15.0, 18.2, 15.6 | 11, 13, 12 | 195, 238, 204 | 10.3 |
 | 16 | 14.4, 14.5, 18.7 | 12, 13, 13 | 131, 143, 136 | 1.4 |
 
-The fit is hardly faster, probably because 16 processes of unequal size share 17 cores, and the largest node has no shards. `metro` has not been measured this way.
+The fit is no faster, probably because 16 processes of unequal size share 17 cores, and the largest node has no shards. `metro` has not been measured this way.
 
 One process a node stays the default, since a fault test must be able to kill or freeze one node, and since only then do the tests run the padding.
