@@ -160,3 +160,11 @@ def test_undefined_ratio_names_its_cause(names, message):
     assert result.compute_ratio("b_time", "b_cost.mean").estimate == pytest.approx(2)
     with pytest.raises(RatioError, match=message):
         result.compute_ratio(*names)
+
+
+def test_summary_lists_only_the_disagreements_that_stand_out_of_their_noise():
+    values = {"b_time": 0.0, "b_cost": 0.5}
+    statistics = {f"node_disagreement.{name}": Statistic(x, 0.1) for name, x in values.items()}
+    summary = create_result([9, -2, -1], [1, 0.2, 0.1], statistics=statistics).summary()
+    assert "node_disagreement.b_cost" in summary
+    assert "node_disagreement.b_time" not in summary

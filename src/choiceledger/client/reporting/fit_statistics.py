@@ -66,7 +66,7 @@ def is_resolved(name: str, job: JobStatus) -> bool:
     """Return whether the job's statistic says more than its bounds do."""
     if name not in job.statistics:
         return False
-    _, lower, upper = _DEFINITIONS.get(name, _UNBOUNDED)
+    _, lower, upper = _DEFINITIONS.get(name.partition(".")[0], _UNBOUNDED)
     value, margin = job.statistics[name].value, NORMAL_QUANTILE_95 * job.statistics[name].noise
     if math.isfinite(upper - lower):
         # A share can truly lie at a bound, where noise moves half of the estimates beyond it.
