@@ -54,3 +54,8 @@ add up to one stall. A test checks that limit; its effect on a running operator 
   in these figures.
 - A quarter of a step is the update of `spent`. Deferring it to the job's end would bring the audit near its target, but every
   reader of a balance would have to add the running jobs' charges.
+
+## Reverted: a running total of the spending
+
+A seal's digest had used a running total in place of the sum of the column `spent`. The digests were equal, but an operator with a damaged row no longer differed from its peers, which
+`test_operator_that_derives_another_state_stops` found. The sum is back. It takes 1 ms at 4 million residents, which the figures above do not include.

@@ -219,7 +219,8 @@ class LedgerState:
             query = self.jobs.find_query(self.applied_index)
             decision = str(query and query.eligible_count)
         elif isinstance(entry, entries.CohortSealed):
-            decision = str((self.consent.total_spent + 2**63) % 2**64 - 2**63)  # As an int64.
+            # A running total would be faster, but would miss a damaged row.
+            decision = str(self.consent["spent"].sum())
         else:
             return
         content = self.decision_digest + f"{self.applied_index} {decision}".encode()

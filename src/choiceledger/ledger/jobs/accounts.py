@@ -109,12 +109,12 @@ class Accounts:
 
     def add_values(
         self, totals: NDArray[np.int64], flags: NDArray[np.bool_], values: NDArray[np.int64]
-    ) -> int:
-        """Add the value of each flagged resident's code to totals, and return their sum.
+    ) -> None:
+        """Add the value of each flagged resident's code to totals.
 
         One value is added to all, and then corrected for those with another code.
         """
-        count, codes = int(np.count_nonzero(flags)), self.codes[: len(flags)]
+        codes = self.codes[: len(flags)]
         sample = codes[:: len(codes) // 64 + 1][flags[:: len(codes) // 64 + 1]]
         common_code = np.median(sample).astype(codes.dtype) if len(sample) else 0
         if common_value := values[common_code]:
@@ -123,11 +123,9 @@ class Accounts:
                 amounts *= common_value
                 totals[block] += amounts
         if (values == common_value).all():
-            return count * int(common_value)
+            return
         rows = np.flatnonzero(flags & (codes != common_code))
-        corrections = values[codes[rows]] - common_value
-        totals[rows] += corrections
-        return count * int(common_value) + int(corrections.sum())
+        totals[rows] += values[codes[rows]] - common_value
 
     def _split_codes(self, rows: Rows, keys: Rows, keys_per_code: int) -> slice:
         """Give rows a copy of their history for each distinct key, and return the new codes."""

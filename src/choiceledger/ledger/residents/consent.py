@@ -116,7 +116,6 @@ class ConsentTable:
         tombstones: the keys that were revoked before any enrolment.
         sample_seed: decides which residents are in the hold-out sample.
         rosters: by node index, its rows in order of arrival.
-        total_spent: the sum of `spent`.
         lowering_count: advances whenever an unspent allowance drops without a seal.
         delta: that of the allowances.
     """
@@ -130,7 +129,6 @@ class ConsentTable:
     tombstones: set[bytes] = field(default_factory=set)
     sample_seed: bytes = b""
     rosters: dict[int, NDArray[np.int32]] = field(default_factory=dict)
-    total_spent: int = 0
     lowering_count: int = 0
     delta: float = 0.0
     links: LinkTable = field(default_factory=LinkTable)
@@ -185,7 +183,6 @@ class ConsentTable:
 
     def add_returned_charge(self, row: int, rho_units: int) -> None:
         self["spent"][row] += rho_units
-        self.total_spent += rho_units
         self.lowering_count += 1
 
     def get_rule(self, resident_index: int) -> Rule:

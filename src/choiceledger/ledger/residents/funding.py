@@ -191,7 +191,7 @@ class Funding:
         is_included = accounts.table[Field.STATUS] == Status.INCLUDED
         costs[~is_included] = costs[is_included.argmax()]
         spent = self._consent["spent"][: len(cohort)]
-        self._consent.total_spent += accounts.add_values(spent, cohort, costs)
+        accounts.add_values(spent, cohort, costs)
         counted_statuses = ABSENT_STATUSES if job.rules.counts_all_absences else [Status.LATE]
         accounts.record_query(rho_units, counted_statuses)
         job.spent_rho_units += rho_units
