@@ -152,8 +152,9 @@ def run_trial(trial: Trial) -> list[dict[str, Any]]:
     rows, model = select_eligible_rows(spec, trial.seed), parse_model(spec.model_text)
     task = FitTask(spec.model_text, precision=trial.precision)
     truth = np.array([spec.truth[name] for name in model.parameter_names])
+    shard_count = min(trial.shard_count, spec.node_count)
     with contextlib.ExitStack() as stack:
-        executors = [stack.enter_context(ProcessPoolExecutor(1)) for _ in range(trial.shard_count)]
+        executors = [stack.enter_context(ProcessPoolExecutor(1)) for _ in range(shard_count)]
         nodes = ShardedNodes(trial, task, executors)
         if spec.resident_count >= _MIN_ONE_STEP_COUNT:
             optimum, errors = nodes.fit_one_step(model, rows, truth)

@@ -54,7 +54,9 @@ def test_large_budget_resolves_both_ways():
     fit = run_fit(1000, 0)
     useful, useless = fit.restrict(drop="b_rain"), fit.restrict(drop="b_cost")
     assert useful.aic_difference == pytest.approx(compute_ratio(["rain"]) - 2, rel=0.1)
-    assert useless.aic_difference == pytest.approx(compute_ratio(["cost"]) - 2, abs=0.3)
+    # Noise moves one difference by about 0.17, so the limit applies to the root mean square.
+    differences = [run_fit(1000, seed).restrict(drop="b_cost").aic_difference for seed in range(8)]
+    assert np.sqrt(np.mean(np.square(np.array(differences) - compute_ratio(["cost"]) + 2))) < 0.25
     assert useless.bic_interval[1] < 0 < useful.bic_interval[0]
     assert "favours the fit" in useful.summary()
     assert "favours the restricted model" in useless.summary()
