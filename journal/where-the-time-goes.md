@@ -111,7 +111,7 @@ Nothing points at the operators, the relays or the disks yet.
 
 ## After the first changes
 
-These are from the [slice](../docs/performance.md#a-slice-on-one-machine), not the standard setting. A fit fell from 106 to 42 s (medians of three), and from 53 queries to 11,
+These are from the [slice](../docs/performance.md#a-slice-on-one-machine), not the standard setting. A fit fell from 106 to 42 s (medians of three; 120 to 47 s on another population), and from 53 queries to 11,
 through [padding](padding-cost.md), [one query for a Hessian](joint-hessian-release.md), the [new search](newton-search.md), [pairs in the kernel](hessian-pairs.md)
 and [rounds without timers](round-latency.md). Those entries give each change's own gain. The median node spends a fifth of its former CPU time, but the largest over half, and that is 80% of the fit.
 
