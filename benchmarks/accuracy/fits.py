@@ -90,7 +90,7 @@ def create_record(
         "converged": result.estimate.converged,
         "warnings": result.estimate.warnings,
         "step_count": len(result.steps),
-        "spent_share": result.spent_share,
+        "spent_fraction": result.spent_fraction,
         "planner_ms": 1000 * result.planner_seconds / len(result.steps),
     }
 
@@ -136,7 +136,7 @@ def summarize_case(records: list[dict[str, Any]]) -> str:
         f"lowest {is_covered[:, worst_index].mean():.0%} ({records[0]['names'][worst_index]})",
         f"rms z {np.sqrt(np.nanmean(z**2)):.2f}",
         f"steps {np.median(step_counts):.0f} (max {max(step_counts)})",
-        f"spent {np.mean([record['spent_share'] for record in records]):.0%}",
+        f"spent {np.mean([record['spent_fraction'] for record in records]):.0%}",
         f"planner {np.mean([record['planner_ms'] for record in records]):.1f} ms a step",
     ]
     if records[0]["pooled"]:

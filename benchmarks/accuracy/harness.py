@@ -53,7 +53,7 @@ class HarnessResult:
         return np.sqrt(self.standard_errors**2 + np.diag(covariance))
 
     @property
-    def spent_share(self) -> float:
+    def spent_fraction(self) -> float:
         return 1 - self.steps[-1].remaining_rho_units / self.context.rho_units
 
 

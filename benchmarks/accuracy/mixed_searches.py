@@ -71,7 +71,7 @@ def measure_job(task, diaries, rows, epsilon, seed):
     """Return the job, its rho and its CPU seconds."""
     start_seconds = time.process_time()
     job = run_job(task, NodeSizedBatches(task, diaries, rows, seed), epsilon, seed)
-    rho = job.spent_share * job.context.rho_units * RHO_UNIT
+    rho = job.spent_fraction * job.context.rho_units * RHO_UNIT
     seconds, word_count = (
         time.process_time() - start_seconds,
         sum(x.plan.word_count for x in job.steps),

@@ -104,7 +104,7 @@ def run_trial(name, variant_count, resident_count, epsilon, seed):
         "pair_coverage": np.abs(deviations) < INTERVAL_Z * pair_errors,
         "pair_error": pair_errors / trip_count,
         "step_count": len(job.steps),
-        "spent_share": job.spent_share,
+        "spent_fraction": job.spent_fraction,
         "seconds": seconds,
     }
 
@@ -127,7 +127,7 @@ def summarize_trials(trials):
         [
             f"converged {collect('converged').mean():.1%} of the members; "
             f"{np.median(collect('step_count')):.0f} queries, "
-            f"{np.median(collect('spent_share')):.0%} spent, "
+            f"{np.median(collect('spent_fraction')):.0%} spent, "
             f"{np.median(collect('seconds')):.1f} CPU seconds",
             f"error {np.median(errors):.2f} (worst {max(errors):.2f}), "
             f"width {np.median(widths):.2f} (worst {max(widths):.2f})",

@@ -158,9 +158,9 @@ def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides, setti
             "converged": result.estimate.converged,
             "warnings": result.estimate.warnings,
             "step_count": len(result.steps),
-            "spent_share": result.spent_share,
+            "spent_fraction": result.spent_fraction,
             "precision": result.estimate.statistics.get("precision", [math.nan])[0],
-            "rho": result.spent_share * rho_units * RHO_UNIT,
+            "rho": result.spent_fraction * rho_units * RHO_UNIT,
             "forecast": [forecast.standard_error_ratio, forecast.heavy_tail_error_ratio],
             "forecast_warnings": forecast.warnings,
         }

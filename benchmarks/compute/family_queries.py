@@ -3,7 +3,7 @@
     python -m benchmarks.compute.family_queries [--residents 200] [FAMILY...]
 
 The diaries are `metro`'s, with 150 trips a resident. A move has the incumbent, a new centre and 62
-probes. A Hessian has a probe for each axis and each pair of axes. A ladder has 64 distant
+probes. A Hessian has a probe for each axis and each pair of axes. A grid has 64 distant
 candidates without variances. Times are median thread CPU milliseconds. For AVX2, set
 NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2,+fma.
 """
@@ -57,12 +57,12 @@ def create_queries(model, centre, generator):
 
     probes = create_probes(np.vstack([steps, -steps, 2 * steps])[:62] / 4)
     pairs = create_probes(np.vstack([steps, steps[np.array(np.tril_indices(size))].sum(axis=0)]))
-    ladder = np.tile(centre * ~is_deviation, (64, 1))
-    ladder[np.arange(1, 64), np.flatnonzero(~is_deviation)[np.arange(63) // 9]] -= np.arange(1, 64)
+    grid = np.tile(centre * ~is_deviation, (64, 1))
+    grid[np.arange(1, 64), np.flatnonzero(~is_deviation)[np.arange(63) // 9]] -= np.arange(1, 64)
     return {
         "move": (np.vstack([centre, move, probes]), 8, [0] + [1] * 63, False),
         "hessian": (np.vstack([move, pairs]), 8, [0] * (1 + len(pairs)), True),
-        "ladder": (ladder, 16, (), True),
+        "ladder": (grid, 16, (), True),
     }
 
 

@@ -57,7 +57,7 @@ def run_product(case, resident_count, seed, epsilon, _):
     task = FitTask(case.model_text)
     nodes = ResampledNodes(task, case.diaries, draw_rows(case, resident_count, seed), seed)
     result = run_job(task, nodes, epsilon, seed)
-    details = {"rounds": len(result.steps), "spent_share": result.spent_share}
+    details = {"rounds": len(result.steps), "spent_fraction": result.spent_fraction}
     return (
         result.parameters,
         result.standard_errors,

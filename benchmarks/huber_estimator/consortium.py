@@ -57,7 +57,7 @@ class Consortium:
     """Releases means under replace-one zCDP. Row i of a value stands for counts[i] residents."""
 
     def __init__(self, counts, rho, seed):
-        self.counts, self.rho, self.remaining_share = counts, rho, 1.0
+        self.counts, self.rho, self.remaining_fraction = counts, rho, 1.0
         self.resident_count, self.generator = counts.sum(), np.random.default_rng([seed, 1])
         self.online_count = (1 - OFFLINE_FRACTION) * self.resident_count
         self.round_count = 0
@@ -70,7 +70,7 @@ class Consortium:
     def compute_noise(self, bound, share):
         return bound * math.sqrt(2 * NOISE_INFLATION / (share * self.rho)) / self.online_count
 
-    def compute_share(self, bound, noise):
+    def compute_budget_fraction(self, bound, noise):
         return (self.compute_noise(bound, 1) / noise) ** 2
 
     def release_mean(self, vectors, bound, share):
@@ -78,8 +78,8 @@ class Consortium:
 
         The tail mass occupies the norm that unclipped residents leave unused, so it costs no rho.
         """
-        self.remaining_share -= share
-        assert self.remaining_share > -1e-9, f"{share=} overspends: {self.remaining_share=}"
+        self.remaining_fraction -= share
+        assert self.remaining_fraction > -1e-9, f"{share=} overspends: {self.remaining_fraction=}"
         ratios = np.sqrt(np.vecdot(vectors, vectors)) / bound
         weights = self.online_counts / self.online_counts.sum()
         slack = bound * SLACK_AMPLITUDE * (1 - np.minimum(ratios, 1) ** 8)

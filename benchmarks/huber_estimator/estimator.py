@@ -20,15 +20,15 @@ class Settings:
     tail_mass: float = 22.0  # Of the scores, in noise standard deviations at the whole rho.
     hessian_tail_mass: float = 120.0  # In the same unit.
     max_hessian_tail_mass: float = 0.07
-    score_share: float = 0.006  # Per search round, at level 0.
-    max_hessian_share: float = 0.02  # Per search round.
+    score_fraction: float = 0.006  # Per search round, at level 0.
+    max_hessian_fraction: float = 0.02  # Per search round.
     hessian_noise: float = 0.3  # The search's target spectral norm.
-    max_search_share: float = 0.45
+    max_search_fraction: float = 0.45
     level_count: int = 3
     round_weights: tuple = (0.2, 0.3, 0.5)
     jacobian_noise: float = 0.15
     max_jacobian_share: float = 0.2  # This and the next are of what the search leaves.
-    outer_product_share: float = 0.04
+    outer_product_fraction: float = 0.04
     # Ablations.
     jacobian_kind: str = "clipped"  # Or "weighted", "unweighted", "outer_product".
     search_matrix_kind: str = "weighted"
@@ -107,7 +107,7 @@ def find_start(respondents, consortium):
     bins = np.searchsorted(CURVATURE_BIN_EDGES, np.hstack([curvatures, 3 * trip_counts]))
     votes = (bins[..., None] == np.arange(1, len(CURVATURE_BIN_EDGES))).reshape(len(bins), -1)
     bound = math.sqrt(bins.shape[1])
-    share = np.clip(consortium.compute_share(bound, 0.015), 0.002, 0.04)
+    share = np.clip(consortium.compute_budget_fraction(bound, 0.015), 0.002, 0.04)
     consortium.start_round()
     masses = consortium.release_mean(votes.astype(float), bound, share)[0]
     masses *= masses > 4 * consortium.compute_noise(bound, share)
@@ -148,7 +148,7 @@ def limit_step(model, state, gradient, damping=0.0):
 
 def accept_move(gains, length, bound, consortium):
     """Run the Metropolis test on the gain per unit of length."""
-    share = np.clip(consortium.compute_share(bound, length / 10), 1e-4, 0.002)
+    share = np.clip(consortium.compute_budget_fraction(bound, length / 10), 1e-4, 0.002)
     gain = consortium.release_mean(gains / length, bound, share)[0][0]
     temperature = 2 * consortium.compute_noise(bound, share) + length / 4
     return gain > temperature * (math.log(consortium.generator.random()) - 0.5)
@@ -173,14 +173,15 @@ def run_search(respondents, consortium, state, settings, level=0):
     identity, drift, step, gradient = np.eye(size), *np.zeros((3, size))
     incumbent, damping, round_share = None, 0.0, 0.0
     while (
-        level < settings.level_count and consortium.remaining_share > 1 - settings.max_search_share
+        level < settings.level_count
+        and consortium.remaining_fraction > 1 - settings.max_search_fraction
     ):
         consortium.start_round()
         if incumbent:
             gains = -respondents.compute_gains(state.point, (incumbent.point - state.point)[None])
             if not accept_move(gains, np.linalg.norm(step) + 1e-9, state.score_bound, consortium):
                 # The score and the Hessian at the rejected move ran concurrently and are paid for.
-                consortium.remaining_share -= round_share
+                consortium.remaining_fraction -= round_share
                 damping = 2 * damping + 2
                 step = limit_step(model, incumbent, gradient, damping)
                 state.point = incumbent.point + state.basis @ step
@@ -188,13 +189,13 @@ def run_search(respondents, consortium, state, settings, level=0):
             damping /= 4
 
         scores, hessians = respondents.compute_derivatives(state.point, state.basis)
-        score_share = settings.score_share * 2**level
-        score, score_tail_mass = consortium.release_mean(scores, state.score_bound, score_share)
-        score_noise = consortium.compute_noise(state.score_bound, score_share)
-        share = consortium.compute_share(
+        score_fraction = settings.score_fraction * 2**level
+        score, score_tail_mass = consortium.release_mean(scores, state.score_bound, score_fraction)
+        score_noise = consortium.compute_noise(state.score_bound, score_fraction)
+        share = consortium.compute_budget_fraction(
             state.hessian_bound, settings.hessian_noise / math.sqrt(2 * size)
         )
-        share = np.clip(share, 0.001, settings.max_hessian_share)
+        share = np.clip(share, 0.001, settings.max_hessian_fraction)
         matrices = compute_jacobians(
             scores, hessians, state.score_bound, settings.search_matrix_kind
         )
@@ -203,7 +204,7 @@ def run_search(respondents, consortium, state, settings, level=0):
         )
         noise, round_share = (
             consortium.compute_noise(state.hessian_bound, share),
-            score_share + share,
+            score_fraction + share,
         )
 
         values, vectors = np.linalg.eigh(shrink_matrix(identity + change, noise))
@@ -242,16 +243,22 @@ def run_search(respondents, consortium, state, settings, level=0):
 
 def run_estimation(respondents, consortium, state, settings):
     """Spend the rest of rho with a fixed estimand, and pool the rounds by least squares."""
-    size, budget, bound = len(state.point), consortium.remaining_share, 1.25 * state.hessian_bound
-    jacobian_share = consortium.compute_share(bound, settings.jacobian_noise / math.sqrt(2 * size))
+    size, budget, bound = (
+        len(state.point),
+        consortium.remaining_fraction,
+        1.25 * state.hessian_bound,
+    )
+    jacobian_share = consortium.compute_budget_fraction(
+        bound, settings.jacobian_noise / math.sqrt(2 * size)
+    )
     jacobian_share = np.clip(jacobian_share / budget, 0.03, settings.max_jacobian_share)
-    score_share = 1 - jacobian_share - settings.outer_product_share
+    score_fraction = 1 - jacobian_share - settings.outer_product_fraction
     points, means, precisions, jacobian, jacobian_precision = [], [], [], np.eye(size), 0.0
     used = slice(None) if settings.pools_rounds else slice(-1, None)
     for weight in settings.round_weights:
         consortium.start_round()
         scores, hessians = respondents.compute_derivatives(state.point, state.basis)
-        share = budget * score_share * weight
+        share = budget * score_fraction * weight
         points.append(np.linalg.solve(state.basis, state.point))
         means.append(consortium.release_mean(scores, state.score_bound, share)[0])
         precisions.append(consortium.compute_noise(state.score_bound, share) ** -2)
@@ -279,7 +286,7 @@ def run_estimation(respondents, consortium, state, settings):
 
     clipped, share = (
         clip_scores(scores, state.score_bound)[0],
-        budget * settings.outer_product_share,
+        budget * settings.outer_product_fraction,
     )
     products, bound = clipped[:, :, None] * clipped[:, None], state.score_bound**2
     outer = consortium.release_matrix(products, bound, share, is_tiled=False)[0]

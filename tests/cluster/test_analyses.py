@@ -219,7 +219,10 @@ def test_forecast_takes_a_restricted_model_or_given_coefficients(cluster, trips,
         return np.mean(1 / (1 + np.exp(-utilities)))
 
     job = cluster.run_json("predict", restricted.reference, *BUDGET_ARGUMENTS)
-    share, expected = job["statistics"]["share.transit"], compute_share(restricted.estimates, trips)
+    share, expected = (
+        job["statistics"]["share.transit"],
+        compute_share(restricted.estimates, trips),
+    )
     assert share["value"] == pytest.approx(expected, abs=1e-3)
     local = client.predict_on(restricted, trips.drop(columns="choice")).statistics["share.transit"]
     assert (local.value, local.standard_error) == pytest.approx(

@@ -20,7 +20,7 @@ def test_refused_vouch_does_not_take_effect_later(start_cluster, monkeypatch):
     monkeypatch.setattr(administration, "_RETRY_SECONDS", 8)
     with Administrator(load_config(cluster.config_path)) as administrator:
         with pytest.raises(UnavailableError) as error:
-            administrator.vouch_for_operators(OPERATOR_NAMES)
+            administrator.force_recovery(OPERATOR_NAMES)
         assert error.value.code == "refused"
     for name in OPERATOR_NAMES[:2]:
         assert "vouched for the disks" not in cluster.read_log(name)

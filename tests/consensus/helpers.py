@@ -27,14 +27,14 @@ def restart_operator(operator: ReplicaProcess) -> None:
 
 
 def change_members(
-    cluster: Cluster, operators: list[ReplicaProcess], is_vouched: bool = True
+    cluster: Cluster, operators: list[ReplicaProcess], is_forced: bool = True
 ) -> None:
-    """Without is_vouched, the time passes for which the leader refuses the change."""
+    """Without is_forced, the time passes for which the leader refuses the change."""
     # The leader refuses a change until it has heard from the operator that joined last.
     cluster.run_for(2 * HEARTBEAT_INTERVAL_MS)
     members = [create_member(operator.name) for operator in operators]
     try:
-        entry = cluster.wait_for_leader().replica.propose_membership(members, is_vouched)
+        entry = cluster.wait_for_leader().replica.propose_membership(members, is_forced)
     except MembershipError as error:
         if "would become a minority" not in str(error):
             raise

@@ -40,7 +40,7 @@ def test_late_founding_starts_the_ledger_without_a_vouch(operator_count, interva
     found_ledger(cluster, interval_ms)
     cluster.commit_payload(b"first")
     cluster.wait_for_convergence()
-    assert [(each.epoch, each.vouch_count) for each in cluster.log.memberships] == [(1, 0)]
+    assert [(each.epoch, each.recovery_count) for each in cluster.log.memberships] == [(1, 0)]
 
 
 @pytest.mark.parametrize("first_image_count", [0, 2, 3])

@@ -11,8 +11,8 @@ from choiceledger.consensus.messages import RecoveryReport
 from tests.consensus.helpers import change_members, replace_operator, start_cluster
 from tests.consensus.test_restored_disks import (
     check_restored_minority_waits,
+    force_recovery_of,
     grow_cluster,
-    vouch_for,
 )
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import EMPTY_IMAGE, DiskImage
@@ -41,7 +41,7 @@ def cut_power(cluster, duration_ms):
 @pytest.mark.parametrize(("founder_count", "operator_count"), [(1, 2), (2, 4), (3, 6)])
 def test_founders_become_a_minority_only_after_their_leases(founder_count, operator_count):
     cluster = start_leased_cluster(founder_count)
-    grow_cluster(cluster, operator_count, is_vouched=False)
+    grow_cluster(cluster, operator_count, is_forced=False)
     assert cluster.skipped_ms == 0
     names = [*cluster.log.memberships[-1].names, "Z"]
     with pytest.raises(MembershipError, match="in 25 h, or pass --vouch"):
@@ -58,7 +58,7 @@ def test_founders_become_a_minority_only_after_their_leases(founder_count, opera
 def test_vouch_lets_the_founders_become_a_minority_at_once():
     cluster = start_leased_cluster(1)
     grow_cluster(cluster, 2)
-    assert propose_names(cluster, "ABZ", is_vouched=True)
+    assert propose_names(cluster, "ABZ", is_forced=True)
 
 
 def test_second_replacement_of_a_day_is_refused_before_its_removal():
@@ -133,7 +133,7 @@ def test_every_operator_may_change_its_address_on_one_day():
         others = [each for each in cluster.members if each is not operator]
         entry = propose_names(cluster, [each.name for each in others], successor_name=operator.name)
         cluster.wait_until(lambda entry=entry: cluster.is_committed(entry), "removal")
-        change_members(cluster, [*others, operator], is_vouched=False)
+        change_members(cluster, [*others, operator], is_forced=False)
         cluster.wait_for_convergence()
     assert cluster.skipped_ms == 0
 
@@ -151,7 +151,7 @@ def test_power_cut_needs_a_vouch_only_after_the_leases(operator_count):
     cluster.run_for(5000)
     for operator in cluster.members:
         assert "no leader for over 24 h" in operator.replica.get_status().recovery_detail
-    vouch_for(cluster.members, 77)
+    force_recovery_of(cluster.members, 77)
     cluster.commit_payload(b"after the vouch")
     assert cluster.is_committed(entry)
     cluster.run_for(1000)
@@ -170,7 +170,7 @@ def test_vouch_for_all_operators_may_include_empty_disks(operator_count, wiped_c
     cut_power(cluster, MINORITY_DELAY_MS)
     cluster.run_for(2000)
     assert not any(operator.replica.is_recovered for operator in cluster.members[wiped_count:])
-    vouch_for(cluster.members, 77)
+    force_recovery_of(cluster.members, 77)
     cluster.commit_payload(b"after the vouch")
     cluster.wait_for_convergence()
     assert all(entry in operator.disk.image.entries for operator in cluster.members)
@@ -201,7 +201,7 @@ def test_images_without_a_lease_do_not_recover_from_one_another():
         send_message(sender, recipient, message)
 
     founders, (state, entries) = cluster.members, cluster.members[0].disk.image
-    grow_cluster(cluster, 7, is_vouched=False)
+    grow_cluster(cluster, 7, is_forced=False)
     image = DiskImage(msgspec.structs.replace(state, lease_time_ms=None), entries)
     cluster.send_message = send_earlier_report
     check_restored_minority_waits(cluster, founders, image)

@@ -2,10 +2,10 @@
 
 import pytest
 
+from choiceledger.consensus.forced_recovery import MAX_RECOVERY_NUMBER, is_restored_term
 from choiceledger.consensus.log import ForkError
 from choiceledger.consensus.membership import MembershipError
-from choiceledger.consensus.timing import UNKNOWN_OPERATOR_TIMEOUT_MS, VOUCH_TIMEOUT_MS
-from choiceledger.consensus.vouching import MAX_VOUCH_NUMBER, is_restored_term
+from choiceledger.consensus.timing import FORCED_RECOVERY_TIMEOUT_MS, UNKNOWN_OPERATOR_TIMEOUT_MS
 from tests.consensus.helpers import (
     change_members,
     replace_operator,
@@ -15,11 +15,11 @@ from tests.consensus.helpers import (
 from tests.deterministic.restore_run import create_backup
 
 
-def grow_cluster(cluster, operator_count, is_vouched=True):
+def grow_cluster(cluster, operator_count, is_forced=True):
     while len(cluster.members) < operator_count:
         joiner = cluster.create_operator()
         joiner.start()
-        change_members(cluster, [*cluster.members, joiner], is_vouched)
+        change_members(cluster, [*cluster.members, joiner], is_forced)
         cluster.wait_for_convergence()
 
 
@@ -29,9 +29,9 @@ def restore_disks(operators, image):
         operator.start()
 
 
-def vouch_for(survivors, number):
+def force_recovery_of(survivors, number):
     for operator in survivors:
-        operator.replica.vouch([survivor.name for survivor in survivors], number)
+        operator.replica.force_recovery([survivor.name for survivor in survivors], number)
 
 
 def check_restored_minority_waits(cluster, restored, image):
@@ -61,7 +61,7 @@ def test_restored_founders_of_seven_do_not_recover_from_one_another(is_backup):
     cluster, leader, _ = start_cluster(3)
     founders, image = cluster.members, create_backup(leader) if is_backup else leader.disk.image
     # A backup's mark must suffice. An image is recognized only by its lease.
-    grow_cluster(cluster, 7, is_vouched=is_backup)
+    grow_cluster(cluster, 7, is_forced=is_backup)
     check_restored_minority_waits(cluster, founders, image)
 
 
@@ -92,9 +92,9 @@ def test_backups_on_every_operator_need_a_vouch_even_after_restarts(operator_cou
         for operator in cluster.members:
             assert "are backups" in operator.replica.get_status().recovery_detail
             restart_operator(operator)
-    vouch_for(cluster.members, 77)
+    force_recovery_of(cluster.members, 77)
     assert is_restored_term(cluster.commit_payload(b"after the vouch").term)
-    assert [membership.vouch_count for membership in cluster.log.memberships] == [0, 77]
+    assert [membership.recovery_count for membership in cluster.log.memberships] == [0, 77]
 
     cluster.wait_for_convergence()
     cluster.crash(cluster.members)
@@ -111,7 +111,7 @@ def test_vouch_for_an_intact_majority_is_not_marked_as_restored():
     restore_disks([leader], backup)
     cluster.start()
     cluster.run_for(1000)
-    vouch_for(followers, 77)
+    force_recovery_of(followers, 77)
     assert not is_restored_term(cluster.commit_payload(b"after the vouch").term)
     cluster.wait_for_convergence()
     assert entry in leader.disk.image.entries
@@ -121,7 +121,7 @@ def test_second_vouch_for_one_backup_outranks_the_first():
     cluster, absent, survivors = start_cluster(3)
     backup = create_backup(absent)
     restore_disks(cluster.members, backup)
-    vouch_for(cluster.members, 100)
+    force_recovery_of(cluster.members, 100)
     for _ in range(3):
         restart_operator(cluster.wait_for_leader())
     cluster.wait_for_leader()
@@ -130,7 +130,7 @@ def test_second_vouch_for_one_backup_outranks_the_first():
     absent.crash()
     cluster.forget_commits()
     restore_disks(survivors, backup)
-    vouch_for(survivors, 200)
+    force_recovery_of(survivors, 200)
     entry = cluster.commit_payload(b"confirmed after the second vouch")
     absent.check_replica = lambda: None
     absent.start()
@@ -153,7 +153,7 @@ def test_returning_operator_with_later_incarnations_does_not_undo_a_vouch():
     cluster.crash(cluster.members)
     cluster.forget_commits()
     restore_disks(survivors, backup)
-    vouch_for(survivors, 100)
+    force_recovery_of(survivors, 100)
     cluster.commit_payload(b"after the vouch")
 
     returning.check_replica = lambda: None
@@ -175,7 +175,7 @@ def test_returning_operator_keeps_its_last_commit(is_backup):
     cluster.crash(cluster.members)
     cluster.forget_commits()
     restore_disks(survivors, image)
-    vouch_for(survivors, 100)
+    force_recovery_of(survivors, 100)
     cluster.commit_payload(b"after the vouch")
     absent.check_replica = lambda: None
     absent.start()
@@ -188,8 +188,8 @@ def test_vouch_for_an_operator_that_does_not_report_lapses():
     cluster, leader, (late, _) = start_cluster(3)
     cluster.crash(cluster.members)
     leader.start()
-    leader.vouch([leader.name, late.name])
-    cluster.run_for(VOUCH_TIMEOUT_MS + 100)
+    leader.force_recovery([leader.name, late.name])
+    cluster.run_for(FORCED_RECOVERY_TIMEOUT_MS + 100)
     late.start()
     cluster.run_for(5000)
     assert not leader.replica.is_recovered
@@ -199,11 +199,11 @@ def test_vouch_number_that_overflows_the_term_is_refused():
     cluster, leader, _ = start_cluster(3)
     restart_operator(leader)
     with pytest.raises(MembershipError, match="check the clock"):
-        leader.replica.vouch(cluster.log.memberships[-1].names, MAX_VOUCH_NUMBER + 1)
+        leader.replica.force_recovery(cluster.log.memberships[-1].names, MAX_RECOVERY_NUMBER + 1)
 
 
-@pytest.mark.parametrize("is_vouched", [False, True])
-def test_intact_majority_waits_after_a_power_cut_for_the_last_operator_or_a_vouch(is_vouched):
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_intact_majority_waits_after_a_power_cut_for_the_last_operator_or_a_vouch(is_forced):
     """A restarted disk may be an old image, and the absent operator the only other holder."""
     cluster, leader, followers = start_cluster(3)
     entry = cluster.commit_payload(b"revocation")
@@ -211,7 +211,7 @@ def test_intact_majority_waits_after_a_power_cut_for_the_last_operator_or_a_vouc
     cluster.start(followers)
     cluster.run_for(30_000)
     assert not any(operator.replica.is_recovered for operator in followers)
-    vouch_for(followers, 1) if is_vouched else leader.start()
+    force_recovery_of(followers, 1) if is_forced else leader.start()
     cluster.commit_payload(b"after the power cut")
     cluster.wait_for_convergence(followers)
     assert all(entry in operator.disk.image.entries for operator in followers)

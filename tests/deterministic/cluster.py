@@ -120,13 +120,13 @@ class ReplicaProcess(Process):
         return request_id
 
     def propose_membership(self, members: Sequence[Member]) -> None:
-        self.replica.propose_membership(members, is_vouched=True)
+        self.replica.propose_membership(members, is_forced=True)
 
     def disconnect_operator(self, name: str) -> None:
         self.replica.handle_disconnect(name, self.now_ms)
 
-    def vouch(self, names: Sequence[str]) -> None:
-        self.replica.vouch(names)
+    def force_recovery(self, names: Sequence[str]) -> None:
+        self.replica.force_recovery(names)
 
     def receive_frame(self, sender: Process, frame: bytes) -> None:
         self.replica.receive(sender.name, _decode_message(frame), self.now_ms)

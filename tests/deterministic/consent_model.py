@@ -27,7 +27,7 @@ class Resident:
 class ConsentModel:
     def __init__(self) -> None:
         self.residents: list[Resident] = []
-        self.vouch_number = 0
+        self.recovery_number = 0
         self.revoked_node_names: set[str] = set()
         self.retired_rows: set[int] = set()
         self.move_targets: dict[int, str] = {}
@@ -95,9 +95,9 @@ class ConsentModel:
         if resident is None:
             self._unenrolled_histories[history.public_key] = history
             return
-        for vouch_number, total in history.charges.items():
-            known = resident.earlier_charges.get(vouch_number, 0)
-            resident.earlier_charges[vouch_number] = max(known, total)
+        for recovery_number, total in history.charges.items():
+            known = resident.earlier_charges.get(recovery_number, 0)
+            resident.earlier_charges[recovery_number] = max(known, total)
             resident.spent += max(0, total - known)
         grant, revocation = (
             change and change.request.message not in self._applied_messages and change.request
@@ -110,11 +110,11 @@ class ConsentModel:
             resident.is_revoked, resident.version = bool(history.revocation), history.version
             self._applied_messages.update(each.message for each in (grant, revocation) if each)
 
-    def record_vouch(self, vouch_number: int) -> None:
+    def record_forced_recovery(self, recovery_number: int) -> None:
         for resident in self.residents:
             charges = resident.earlier_charges
-            charges[self.vouch_number] = resident.spent - sum(charges.values())
-        self.vouch_number = vouch_number
+            charges[self.recovery_number] = resident.spent - sum(charges.values())
+        self.recovery_number = recovery_number
 
     def find_consenting(self, purpose: str, time_ms: int) -> dict[int, int]:
         """Map each consenting resident's index to the position of its present allowance."""

@@ -33,7 +33,7 @@ class FaultInjector:
         self._is_enabled = True
         self._founder_count = len(cluster.operators)
         self._smallest_sizes_by_epoch: dict[int, int] = {}
-        self._has_vouched = False
+        self._has_forced_recovery = False
         self._can_leases_expire = False
         self._crashing_operator: ReplicaProcess | None = None
         self._mean_interval_ms = random.choice(self.mean_intervals_ms)
@@ -66,7 +66,7 @@ class FaultInjector:
             self.restore_disk: 3,
             self.restore_disk_and_crash_leader: 1,
             self.change_membership: 2,
-            self.vouch_for_survivors: 0.2,
+            self.force_recovery_of_survivors: 0.2,
         }
 
     def run_for(self, duration_ms: float) -> None:
@@ -84,9 +84,9 @@ class FaultInjector:
             process.resume()
             self._start_process(process)
         cluster.crash(filter(self._is_retired, cluster.processes))
-        cluster.scheduler.schedule(_LEASE_CHECK_DELAY_MS, self._vouch_for_expired_leases)
+        cluster.scheduler.schedule(_LEASE_CHECK_DELAY_MS, self._force_recovery_of_expired_leases)
 
-    def _vouch_for_expired_leases(self) -> None:
+    def _force_recovery_of_expired_leases(self) -> None:
         """A majority was down at once, after its clocks had been more than a day behind."""
         operators = [each for each in self._cluster.operators.values() if each.is_running]
         waiting = [
@@ -97,7 +97,7 @@ class FaultInjector:
             names = [entry.membership.names for entry in latest_log if entry.membership][-1]
             for operator in waiting:
                 with contextlib.suppress(MembershipError):
-                    operator.vouch(names)
+                    operator.force_recovery(names)
 
     def crash_process(self) -> None:
         self._restart_process(self._choose_process())
@@ -199,7 +199,9 @@ class FaultInjector:
     def restore_disk(self) -> ReplicaProcess | None:
         """Drop an operator's last few writes, restore any older copy, or wipe its disk."""
         operator = self._choose_operator()
-        if self._has_vouched or not self._tolerates_data_loss(self._get_smallest_size(), operator):
+        if self._has_forced_recovery or not self._tolerates_data_loss(
+            self._get_smallest_size(), operator
+        ):
             return None
         history = operator.disk.history
         candidates = self._random.choice([history[-3:], history[-12:], history, [EMPTY_IMAGE]])
@@ -231,21 +233,21 @@ class FaultInjector:
                 sizes, epoch = self._smallest_sizes_by_epoch, current.epoch + 1
                 sizes[epoch] = min(len(members), sizes.get(epoch, len(members)))
 
-    def vouch_for_survivors(self) -> None:
+    def force_recovery_of_survivors(self) -> None:
         """Lose power everywhere, and bring back only a majority for some time."""
         cluster = self._cluster
         members = cluster.members
         intact = [o for o in members if o.disk.image.entries and not o.has_lost_data]
         if len(intact) <= len(members) // 2:
             return
-        self._has_vouched = True
+        self._has_forced_recovery = True
         survivors = self._random.sample(intact, len(members) // 2 + 1)
         for operator in members:
             operator.crash()
             if operator in survivors:
                 operator.start()
                 with contextlib.suppress(MembershipError):
-                    operator.vouch([survivor.name for survivor in survivors])
+                    operator.force_recovery([survivor.name for survivor in survivors])
             else:
                 cluster.scheduler.schedule(
                     self._random.uniform(0, 3000), self._start_process, operator

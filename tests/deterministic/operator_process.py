@@ -119,7 +119,7 @@ class OperatorProcess(ReplicaProcess):
             self.archive = JobArchive()
 
     def propose_membership(self, members: Sequence[Member]) -> None:
-        change = MembershipChange(self.replica.membership.epoch, tuple(members), is_vouched=True)
+        change = MembershipChange(self.replica.membership.epoch, tuple(members), is_forced=True)
         self.handle_event(self.core.submit, change, lambda _: None, self.now_ms)
 
     def disconnect_operator(self, name: str) -> None:

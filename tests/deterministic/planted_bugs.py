@@ -79,8 +79,12 @@ def trust_restored_backups(patch: MonkeyPatch) -> None:
 
 
 def number_vouch_by_restored_log(patch: MonkeyPatch) -> None:
-    vouch = Recovery.vouch
-    patch.setattr(Recovery, "vouch", lambda recovery, names, _number: vouch(recovery, names, 0))
+    force_recovery = Recovery.force_recovery
+    patch.setattr(
+        Recovery,
+        "force_recovery",
+        lambda recovery, names, _number: force_recovery(recovery, names, 0),
+    )
 
 
 def forget_recovery_at_new_incarnation(patch: MonkeyPatch) -> None:

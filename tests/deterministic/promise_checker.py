@@ -121,8 +121,8 @@ class PromiseChecker:
             self.model.apply_request(entry)
         if log_entry.membership:
             self._job_checker.discard_queries()
-            if log_entry.membership.vouch_count > self.model.vouch_number:
-                self.model.record_vouch(log_entry.membership.vouch_count)
+            if log_entry.membership.recovery_count > self.model.recovery_number:
+                self.model.record_forced_recovery(log_entry.membership.recovery_count)
         if outcome.error is ErrorCode.CORRUPT:
             require(self.flip_counts, f"P2: a correct leader proposed this: {outcome.message}")
         if entry is None or outcome.error:

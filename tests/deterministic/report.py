@@ -22,6 +22,6 @@ class RunReport(NamedTuple):
             process_starts=sum(process.start_count for process in cluster.processes),
             restored_disks=sum(operator.restore_count for operator in cluster.operators.values()),
             membership_changes=len(log.memberships) - 1,
-            vouches=len({membership.vouch_count for membership in log.memberships}) - 1,
+            vouches=len({membership.recovery_count for membership in log.memberships}) - 1,
         )
         return cls(log.entries[-1].hash, common_counts + counts)

@@ -34,7 +34,7 @@ class _AbandonableProcess(ReplicaProcess):
     is_abandoned = False
 
     def check_replica(self) -> None:
-        if self.is_abandoned and (entry := self.cluster.vouched_entry):
+        if self.is_abandoned and (entry := self.cluster.recovery_entry):
             self.is_abandoned = self.replica.get_hash(entry.index) != entry.hash
         if not self.is_abandoned:
             super().check_replica()
@@ -49,10 +49,10 @@ class _AbandonableProcess(ReplicaProcess):
 
 
 class _RestorableCluster(Cluster):
-    """vouched_entry is the first entry that was confirmed after the latest vouch for backups."""
+    """recovery_entry is the first entry that was confirmed after the latest vouch for backups."""
 
     operator_class = _AbandonableProcess
-    vouched_entry: LogEntry | None = None
+    recovery_entry: LogEntry | None = None
 
 
 class _OrdinaryFaultInjector(FaultInjector):
@@ -61,7 +61,7 @@ class _OrdinaryFaultInjector(FaultInjector):
     _is_finished = False
 
     def list_faults(self) -> dict:
-        excluded_faults = self.change_membership, self.vouch_for_survivors
+        excluded_faults = self.change_membership, self.force_recovery_of_survivors
         return {k: v for k, v in super().list_faults().items() if k not in excluded_faults}
 
     def run_for(self, duration_ms: float) -> None:
@@ -92,8 +92,8 @@ class _RestoreRun:
             self._inject_ordinary_faults,
             self._restore_minority,
             self._start_images_of_minority,
-            self._vouch_for_intact_disks,
-            self._vouch_for_backups,
+            self._force_recovery_of_intact_disks,
+            self._force_recovery_of_backups,
         ]
         self._repair_cluster()
         for _ in range(_INCIDENT_COUNT):
@@ -181,7 +181,7 @@ class _RestoreRun:
             cluster.network.heal()
             cluster.start()
             cluster.run_for(500)
-            self._vouch(intact)
+            self._force_recovery(intact)
 
     def _start_images_of_minority(self) -> None:
         """A whole earlier membership, retired operators included, starts apart from the others."""
@@ -203,15 +203,15 @@ class _RestoreRun:
         )
         self.counts["started_image_sets"] += 1
 
-    def _vouch_for_intact_disks(self) -> None:
+    def _force_recovery_of_intact_disks(self) -> None:
         cluster, members = self.cluster, self.cluster.members
         survivors = self._random.sample(members, len(members) // 2 + 1)
         cluster.crash(cluster.processes)
-        self._vouch(survivors)
+        self._force_recovery(survivors)
         if self._random.random() < 0.7:
             self._commit_entry()
 
-    def _vouch_for_backups(self) -> None:
+    def _force_recovery_of_backups(self) -> None:
         cluster, random = self.cluster, self._random
         backup = random.choice(self._backups)
         names = [entry.membership.names for entry in backup.entries if entry.membership][-1]
@@ -224,7 +224,7 @@ class _RestoreRun:
         cluster.crash(each for each in cluster.processes if each not in isolated)
         cluster.partition(survivors, isolated)
         cluster.forget_commits()
-        cluster.vouched_entry, self._image_sets = None, []
+        cluster.recovery_entry, self._image_sets = None, []
         for operator in absent:
             operator.is_abandoned = True
         for operator in survivors:
@@ -236,22 +236,22 @@ class _RestoreRun:
             not any(operator.replica.is_recovered for operator in survivors),
             "P1: restored backups recovered without a vouch",
         )
-        self._vouch(survivors)
-        cluster.vouched_entry = self._commit_entry()
+        self._force_recovery(survivors)
+        cluster.recovery_entry = self._commit_entry()
         cluster.network.heal()
         for operator in random.sample(absent, min(2, len(absent))):
             operator.start()
             cluster.run_for(random.uniform(0, 500))
             self._commit_entry()
 
-    def _vouch(self, survivors: list[ReplicaProcess]) -> None:
+    def _force_recovery(self, survivors: list[ReplicaProcess]) -> None:
         """The administrator remembers no earlier vouch, so only the time numbers this one."""
         cluster = self.cluster
         cluster.start(survivors)
         cluster.run_for(1000)
         number = int(cluster.scheduler.now_ms // 1000)
         for operator in survivors:
-            operator.replica.vouch([survivor.name for survivor in survivors], number)
+            operator.replica.force_recovery([survivor.name for survivor in survivors], number)
             cluster.run_for(self._random.choice([0, 0, 50, 1000]))
 
 

@@ -43,14 +43,14 @@ def test_restored_job_waits_for_its_researcher(is_backup):
     for operator in survivors:
         operator.restore_disk(backup)
         operator.start()
-        operator.replica.vouch([survivor.name for survivor in survivors], 5000)
+        operator.replica.force_recovery([survivor.name for survivor in survivors], 5000)
     system.wait_for_nodes(len(system.nodes))
     job = system.get_job(job.job_id)
     spent_rho_units = job.spent_rho_units
     system.run_for(30_000)
     assert (job.state, job.spent_rho_units) == (JobState.PAUSED, spent_rho_units)
     assert f"job continue {job.job_id}" in job.reason
-    assert system.promises.reference.vouch_count == 1
+    assert system.promises.reference.recovery_count == 1
     assert len(system.list_entries(entries.RollbackDetected)) == (not is_backup)
 
     limits = job.outage_limits
@@ -142,7 +142,7 @@ def test_revocation_notice_from_an_abandoned_ledger_erases_no_key():
     system.crash(system.members)
     for operator in survivors:
         operator.start()
-        operator.vouch([survivor.name for survivor in survivors])
+        operator.force_recovery([survivor.name for survivor in survivors])
     system.wait_for_nodes(len(system.nodes))
     operator, key = survivors[0], survivors[0].key
     operator.core.receive_from_operator(absent.name, RevocationNotice(0, 99), operator.now_ms)

@@ -34,7 +34,7 @@ def system():
     return start_system()
 
 
-def restore_operators(system, backup, vouch_number=1, ready_count=None):
+def restore_operators(system, backup, recovery_number=1, ready_count=None):
     """Restore the smallest majority of the operators that backup names."""
     names = [entry.membership for entry in backup.entries if entry.membership][-1].names
     system.crash(system.operators.values())
@@ -44,7 +44,7 @@ def restore_operators(system, backup, vouch_number=1, ready_count=None):
     ):
         operator.restore_disk(backup)
         operator.start()
-        operator.replica.vouch([each.name for each in survivors], vouch_number)
+        operator.replica.force_recovery([each.name for each in survivors], recovery_number)
     system.wait_for_nodes(ready_count or sum(node.is_running for node in system.nodes))
 
 
@@ -130,11 +130,11 @@ def test_late_node_returns_before_it_answers_a_running_job(system):
 
 def test_second_vouch_for_the_same_backup_keeps_both_lost_logs(system):
     backup, charges = create_backup(system.find_leader()), 0
-    for vouch_number, resident_id in enumerate(fixtures.SIGNER_IDS[:2], 1):
+    for recovery_number, resident_id in enumerate(fixtures.SIGNER_IDS[:2], 1):
         charges += run_job(system)
         system.commit_command(system.create_revocation(resident_id))
         system.run_for(600)
-        restore_operators(system, backup, vouch_number)
+        restore_operators(system, backup, recovery_number)
     consent = system.promises.reference.consent
     assert (consent["spent"].tolist(), consent["is_revoked"].sum()) == (charges.tolist(), 2)
 
@@ -180,7 +180,7 @@ def test_vouch_for_intact_disks_appends_no_history(system):
     system.crash(system.members)
     for operator in system.members[:2]:
         operator.start()
-        operator.vouch([each.name for each in system.members[:2]])
+        operator.force_recovery([each.name for each in system.members[:2]])
     system.wait_for_nodes(len(system.nodes))
     assert not list_returns(system)
 

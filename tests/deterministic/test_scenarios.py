@@ -124,10 +124,10 @@ def test_vouching_ends_all_sessions_and_queries(system):
     system.filter_message = lambda *_: True
     for operator in survivors:
         operator.start()
-        operator.vouch([survivor.name for survivor in survivors])
+        operator.force_recovery([survivor.name for survivor in survivors])
     wait_until_finished(system, job)
     reference = system.promises.reference
-    assert reference.membership.vouch_count == 1
+    assert reference.membership.recovery_count == 1
     assert query.index not in [step.opened_index for step in job.steps]
     assert min(session.index for session in reference.registry.sessions.values()) > query.index
     assert job.spent_rho_units == (len(job.steps) + 1) * query.entry.plan.rho_units
@@ -147,9 +147,9 @@ def test_vouching_for_disks_that_lack_a_released_seal_reuses_no_mask(system):
     for operator, image in images.items():
         operator.restore_disk(image)
         operator.start()
-        operator.vouch([survivor.name for survivor in survivors])
+        operator.force_recovery([survivor.name for survivor in survivors])
     job = system.wait_until(lambda: system.get_job(job.job_id), "replayed job")
-    system.wait_until(lambda: job.is_held, "hold")
+    system.wait_until(lambda: job.requires_manual_resume, "hold")
     limits = job.outage_limits
     system.commit_command(entries.OutageLimitsSet(job.job_id, "researcher", limits, limits, b""))
     wait_until_finished(system, job)
@@ -350,10 +350,10 @@ def test_late_session_entry_of_a_dead_process_does_not_replace_the_live_session(
     node, held_requests = system.nodes[0], []
 
     def hold_session_entry(sender_name, recipient_name, message):
-        is_held = isinstance(message, SyncRequest) and message.entry is not None
-        if is_held:
+        requires_manual_resume = isinstance(message, SyncRequest) and message.entry is not None
+        if requires_manual_resume:
             held_requests.append(message)
-        return not is_held
+        return not requires_manual_resume
 
     system.filter_message = hold_session_entry
     node.crash()

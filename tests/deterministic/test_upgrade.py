@@ -114,7 +114,7 @@ def restore_operators(system):
     for operator in system.members:
         operator.restore_disk(backup)
         operator.start()
-        operator.vouch([each.name for each in system.members])
+        operator.force_recovery([each.name for each in system.members])
     system.run_for(20_000)
 
 
@@ -133,14 +133,14 @@ def test_release_without_job_continue_cannot_resume_its_restored_job(system):
 def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(system):
     job, registry = system.job, system.promises.reference.registry
     restore_operators(system)
-    assert job.is_held and not registry.accepts_sessions
+    assert job.requires_manual_resume and not registry.accepts_sessions
     assert "restored from a backup" in job.reason
 
     limits = job.outage_limits
     change = entries.OutageLimitsSet(job.job_id, job.submission.researcher, limits, limits, b"")
     outcomes = system.submit_command(system.find_leader(), replace(change, keeps_hold=True))
     [outcome] = system.wait_until(lambda: outcomes, "outcome")
-    assert outcome.error is None and job.is_held and not registry.accepts_sessions
+    assert outcome.error is None and job.requires_manual_resume and not registry.accepts_sessions
     system.commit_command(change)
     system.wait_for_nodes(len(system.nodes))
 

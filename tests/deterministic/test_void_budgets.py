@@ -10,7 +10,7 @@ from tests.deterministic.test_scenarios import (
     wait_for_seal_without_shares,
     wait_until_finished,
 )
-from tests.deterministic.test_voids import restore_majority, submit_table, vouch_for_operators
+from tests.deterministic.test_voids import force_recovery, restore_majority, submit_table
 
 
 @pytest.mark.parametrize("cause", ["lost key", "backup"])
@@ -25,7 +25,7 @@ def test_void_last_query_is_repeated_once_the_researcher_agrees(monkeypatch, cau
     else:
         system.crash(system.members)
         system.members[0].key = None
-        vouch_for_operators(system, system.members[:2])
+        force_recovery(system, system.members[:2])
     system.wait_until(lambda: "raises the job's epsilon" in job.reason, "pause")
     system.run_for(60_000)
     assert (job.state, job.spent_rho_units) == (JobState.PAUSED, budget)

@@ -69,11 +69,11 @@ def test_change_of_operators_waits_for_a_sealed_query(system):
     assert system.promises.reference.membership.members == members
 
 
-def vouch_for_operators(system, operators):
+def force_recovery(system, operators):
     system.filter_message = lambda *_: True
     for operator in operators:
         operator.start()
-        operator.vouch([each.name for each in operators])
+        operator.force_recovery([each.name for each in operators])
 
 
 def record_released_queries(system):
@@ -99,7 +99,7 @@ def test_operators_can_change_after_a_vouch_although_no_node_returns(system):
     query = wait_for_seal_without_shares(system, job)
     survivors = [leader, system.get_followers(leader)[0]]
     system.crash([*system.members, *system.relays.values()])
-    vouch_for_operators(system, survivors)
+    force_recovery(system, survivors)
     wait_for_void(system, query)
     membership, names = system.promises.reference.membership, [each.name for each in survivors]
     members = tuple(member for member in membership.members if member.name in names)
@@ -128,7 +128,7 @@ def test_vouch_voids_a_search_query_and_replaces_the_keys(system, is_committed):
         wait_for_uncommitted_seal(system, job)
     query, old_key, survivors = job.query, leader.key, [leader, system.get_followers(leader)[0]]
     system.crash(system.members)
-    vouch_for_operators(system, survivors)
+    force_recovery(system, survivors)
     released = record_released_queries(system)
     wait_for_void(system, query)
     wait_until_finished(system, job)
@@ -172,7 +172,7 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
     # The new checker lacks the answers behind the old seal.
     system.log.handle_commit = system.promises.reference.apply_entry
     released = record_released_queries(system)
-    vouch_for_operators(system, list(images))
+    force_recovery(system, list(images))
     wait_for_void(system, query)
     system.commit_command(entries.JobCancelled(job.job_id, "researcher", 0))
     for node in system.nodes[1 : 1 + revoked_count]:
@@ -190,8 +190,8 @@ def test_no_leader_releases_a_vouched_search_query_whatever_the_nodes_remember(s
         node.checkpoint = None
     system.start(system.nodes)
     released = record_released_queries(system)
-    vouch_for_operators(system, system.members[:2])
-    system.wait_until(lambda: query.vouch_index, "vouch")
+    force_recovery(system, system.members[:2])
+    system.wait_until(lambda: query.recovery_index, "vouch")
     system.find_leader().replica.step_down()
     wait_until_finished(system, job)
     assert query.hash not in released
@@ -210,11 +210,11 @@ def test_vouch_for_intact_disks_keeps_a_query_that_feeds_the_result(system, is_c
     )
     query, old_key, survivors = job.query, leader.key, [leader, system.get_followers(leader)[0]]
     system.crash([*system.members, *system.nodes])
-    vouch_for_operators(system, survivors)
+    force_recovery(system, survivors)
     assert_finishes_without_a_void(system, job, query)
     system.start(system.nodes)
     wait_until_finished(system, submit_job(system))
-    assert query.vouch_index and leader.key.private_key != old_key.private_key
+    assert query.recovery_index and leader.key.private_key != old_key.private_key
 
 
 def test_no_later_leader_seals_a_query_that_feeds_the_result(system):
@@ -238,7 +238,7 @@ def test_query_that_feeds_the_result_is_void_at_once_without_keys_or_after_a_res
     else:
         system.crash(system.members)
         system.members[0].key = None
-        vouch_for_operators(system, system.members[:2])
+        force_recovery(system, system.members[:2])
     wait_for_void(system, query)
     system.wait_for_nodes(len(system.nodes))
     assert cause != "backup" or query.hash not in released
@@ -251,8 +251,8 @@ def test_holder_ignores_a_request_for_a_vouched_query(system, monkeypatch):
     system.crash(system.members)
     monkeypatch.setattr(Coordinator, "advance", lambda *_: None)
     monkeypatch.setattr(KeyKeeper, "tick", lambda _: None)
-    vouch_for_operators(system, system.members[:2])
-    system.wait_until(lambda: query.vouch_index, "vouch")
+    force_recovery(system, system.members[:2])
+    system.wait_until(lambda: query.recovery_index, "vouch")
     released, leader = record_released_queries(system), system.find_leader()
     holder = next(each for each in system.members[:2] if each is not leader)
     system.send_message(leader, holder, ShareRequest(query.index, query.hash, (0, 1, 2)))
@@ -264,7 +264,7 @@ def test_paid_query_whose_nodes_stay_away_after_a_vouch_blocks_no_other_job(syst
     job = submit_job(system)
     wait_for_seal_without_shares(system, job)
     system.crash([*system.members, *system.nodes[3:]])
-    vouch_for_operators(system, system.members[:2])
+    force_recovery(system, system.members[:2])
     system.wait_for_nodes(3)
     wait_until_finished(system, submit_job(system))
 
@@ -277,7 +277,7 @@ def restore_majority(system, keeps_keys):
         key = operator.key
         operator.restore_disk(backup)
         operator.key = key if keeps_keys else None
-    vouch_for_operators(system, survivors)
+    force_recovery(system, survivors)
 
 
 @pytest.mark.parametrize("keeps_keys", [False, True])
@@ -303,17 +303,17 @@ def test_checkpoint_that_an_earlier_vouch_lost_holds_no_job(system):
     system.forget_commits()
     for operator in system.members:
         operator.restore_disk(backup)
-    vouch_for_operators(system, system.members)
+    force_recovery(system, system.members)
     system.wait_for_nodes(len(system.nodes) - 1)
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
-    assert late_node.checkpoint.index > query.index and not late_node.checkpoint.vouch_count
+    assert late_node.checkpoint.index > query.index and not late_node.checkpoint.recovery_count
 
     system.crash([*system.members, *system.nodes])
     late_node.start()
-    vouch_for_operators(system, survivors)
+    force_recovery(system, survivors)
     system.run_for(10_000)
-    assert not job.is_held
+    assert not job.requires_manual_resume
     system.start(system.nodes)
     wait_until_finished(system, job)
 

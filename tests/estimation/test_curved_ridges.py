@@ -76,7 +76,7 @@ def test_inner_parameters_without_an_effect_stop_the_fit_within_a_tenth_of_its_b
     result = run_job(FitTask(case.format_model()), case.generate_diaries(8000, 5, 0), 4.0, 0)
     assert "k, m (stopped early" in result.estimate.warnings[0]
     assert np.isnan(result.standard_errors).all()
-    assert result.spent_share < 1 / 10
+    assert result.spent_fraction < 1 / 10
 
 
 @pytest.mark.parametrize(("epsilon", "max_share"), [(0.8, 0.05), (0.15, 0.1)])
@@ -88,7 +88,7 @@ def test_varying_exponent_at_a_small_epsilon_converges_or_stops_early(epsilon, m
         assert_no_wrong_parameter(result, case.maximize_likelihood(diaries)[0])
     else:
         assert "stopped early" in result.estimate.warnings[0]
-        assert result.spent_share < max_share
+        assert result.spent_fraction < max_share
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -294,7 +294,7 @@ def test_many_iterations_are_as_precise_as_the_default():
 def test_generous_budget_is_left_partly_unspent():
     diaries = generate_binary_diaries()
     result = run_job(LOGIT_TASK, diaries, 50.0, 0)
-    assert result.spent_share < 0.5
+    assert result.spent_fraction < 0.5
     assert measure_distance(result, fit_pooled_logit(diaries)) < 0.25
 
 

@@ -92,7 +92,7 @@ def test_iterations_of_a_joint_query_share_only_the_incumbent():
 
 def test_every_candidate_affects_a_released_word(probit_job):
     probit, rows = Probit(generate_binary_diaries()), np.arange(40)
-    # The ends of a ladder matter only to residents with extreme attributes.
+    # The ends of a grid matter only to residents with extreme attributes.
     probit.attributes[rows] *= np.geomspace(1e-4, 1, len(rows))[:, None, None]
     source = FitVectorSource(probit, ResidentStatistics)
     for step in probit_job.steps:

@@ -241,7 +241,7 @@ def test_ordinary_long_tails_raise_no_warning():
 def test_hopeless_fit_stops_early_and_names_a_sufficient_epsilon():
     result = run_job(LOGIT_TASK, generate_binary_diaries(), 0.04, 0)
     assert not result.estimate.converged
-    assert result.spent_share < 0.1
+    assert result.spent_fraction < 0.1
     epsilon = float(result.estimate.warnings[0].split("an epsilon of about ")[1].split(",")[0])
     assert run_job(LOGIT_TASK, generate_binary_diaries(), epsilon, 1).estimate.converged
 
@@ -259,7 +259,7 @@ def test_early_stop_is_repeatable_and_follows_the_length_of_the_diaries(trip_cou
     diaries = Diaries(trip_count * np.arange(resident_count + 1), columns)
     for seed in range(4):
         result = run_job(FitTask(text), diaries, 1.0, seed)
-        assert (result.spent_share < 0.1) == is_stopped
+        assert (result.spent_fraction < 0.1) == is_stopped
         assert any("needs an epsilon" in text for text in result.estimate.warnings) == is_stopped
 
 
@@ -314,4 +314,4 @@ def test_fit_without_usable_trips_stops_early_and_says_so():
     diaries = replace_columns(choice=np.full(RESIDENT_COUNT * TRIP_COUNT, 7.0))
     result = run_job(LOGIT_TASK, diaries, 1.0, 0)
     assert result.estimate.warnings[0].startswith("too few residents have usable trips")
-    assert result.spent_share < 0.1
+    assert result.spent_fraction < 0.1

@@ -118,7 +118,7 @@ def test_interval_allows_for_a_group_of_outliers_that_no_single_layer_shows():
 def test_large_attribute_of_a_few_residents_leaves_the_other_parameters_precise(
     holder_count, toll_unit
 ):
-    """Noise hides the attribute from the first ladders, and its holders' scores are distant."""
+    """Noise hides the attribute from the first grids, and its holders' scores are distant."""
     generator, columns = np.random.default_rng(0), generate_binary_diaries().columns
     tolls = toll_unit * generator.uniform(2, 8, len(columns["cost"]))
     diaries = replace_columns(toll=tolls * (np.arange(len(tolls)) < holder_count * TRIP_COUNT))

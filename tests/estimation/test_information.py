@@ -54,7 +54,7 @@ def test_term_that_is_collinear_with_a_linear_one_has_no_wrong_parameter(name, s
 
 def test_weakly_determined_term_gives_an_estimate_or_keeps_a_third_of_the_budget():
     result, _ = run_fit_on_repeated_trips(create_collinear_case("decay"), 1.0, 11)
-    assert np.isfinite(result.standard_errors).any() or result.spent_share < 2 / 3
+    assert np.isfinite(result.standard_errors).any() or result.spent_fraction < 2 / 3
 
 
 def test_weak_term_that_converges_has_no_wrong_parameter():

@@ -72,7 +72,7 @@ def test_fit_that_cannot_reach_its_precision_stops_early_and_names_the_cost():
     result = run_job(FitTask(LOGIT_TASK.model_text, precision=1.2), diaries, 1.5, 0)
     assert "precision 1.2 not reached" in result.estimate.warnings[-1]
     assert "`job extend` needs an epsilon of about" in result.estimate.warnings[-1]
-    assert result.spent_share < 1 / 2
+    assert result.spent_fraction < 1 / 2
 
 
 def test_unidentified_parameter_does_not_spend_the_cap():
@@ -87,7 +87,7 @@ def test_narrow_filter_raises_the_budget():
     diaries = dataclasses.replace(CASES["tenth"], district_count=900).create_diaries(False)
     result = run_job(task, diaries, CAP_EPSILON, 0)
     expected = fit_pooled(parse_model(task.model_text), diaries, thread_count=1).standard_errors
-    assert result.estimate.converged and result.spent_share < 0.1
+    assert result.estimate.converged and result.spent_fraction < 0.1
     assert np.median(result.standard_errors / expected) < 1.75
 
 

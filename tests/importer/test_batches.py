@@ -188,9 +188,9 @@ def test_each_file_may_be_a_batch_in_an_import_and_in_a_table(host, tmp_path):
     with pytest.raises(AmbiguousTripsError, match="set batch_per_file = true"):
         read_diaries(paths)
     assert read_diaries([*paths, paths[0]], DiaryMapping(batch_per_file=True))[1].trip_count == 2
-    namesake = Host(tmp_path / "other").write_file(format_trips({1: 10}), "Week-1.tsv")
+    conflicting_id = Host(tmp_path / "other").write_file(format_trips({1: 10}), "Week-1.tsv")
     with pytest.raises(InputError, match="would both be the batch"):
-        host.import_files(*paths, namesake, mapping="batch_per_file = true")
+        host.import_files(*paths, conflicting_id, mapping="batch_per_file = true")
 
 
 def test_lost_store_with_batches_is_not_rebuilt_from_file_names(host):

@@ -49,10 +49,10 @@ def test_later_proof_of_the_same_rollback_does_not_hold_a_continued_job():
     ledger.submit_job("job")
     job, membership = ledger.get_job(), ledger.state.membership
     limits = job.outage_limits
-    for vouch_number in (1, 2):
-        ledger.apply_entry(None, replace(membership, vouch_count=vouch_number))
+    for recovery_number in (1, 2):
+        ledger.apply_entry(None, replace(membership, recovery_count=recovery_number))
         ledger.commit_entry(entries.RollbackDetected("node-0", 99))
-        assert job.is_held
+        assert job.requires_manual_resume
         ledger.commit_entry(entries.OutageLimitsSet("job", "lab", limits, limits, b""))
         ledger.commit_entry(entries.RollbackDetected("node-1", 99))
-        assert not job.is_held
+        assert not job.requires_manual_resume

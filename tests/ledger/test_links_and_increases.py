@@ -61,7 +61,7 @@ def test_earlier_format_has_neither():
 
 
 def test_link_and_its_changes_return_after_a_restore(ledger):
-    restored = ledger.create_backup().vouch(1)
+    restored = ledger.create_backup().force_recovery(1)
     for row in (0, 1, 2):
         ledger.replace_link(row, row + 1)
     ledger.grant_consent(0, 40)
@@ -96,7 +96,7 @@ def test_increase_is_applied_once_a_year_until_a_revocation_or_an_expiry(ledger)
 def test_restore_repeats_no_increase_and_a_returned_revocation_stops_it(ledger):
     for row in (0, 1):
         grant_increase(ledger, row)
-    restored = ledger.create_backup().vouch(1)
+    restored = ledger.create_backup().force_recovery(1)
     grant_increase(ledger, 2)
     ledger.revoke_consent(1)
     expected = increase_allowances(ledger, YEAR_MS)

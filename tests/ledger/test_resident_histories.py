@@ -30,8 +30,8 @@ class RestorableLedger(Ledger):
         backup.restore_from_snapshot()
         return backup
 
-    def vouch(self, number):
-        self.apply_entry(None, replace(self.state.membership, vouch_count=number))
+    def force_recovery(self, number):
+        self.apply_entry(None, replace(self.state.membership, recovery_count=number))
         self.commit_entry(entries.OperatorKeyPublished("north", 1, b"key"))
         for node_index in range(2):
             self.start_session(node_index)
@@ -68,7 +68,7 @@ def lost():
 
 def test_charges_of_both_logs_add_up_once(lost):
     lost.charge_everyone(5)
-    restored = lost.create_backup().vouch(1)
+    restored = lost.create_backup().force_recovery(1)
     lost.charge_everyone(7)
     outdated = lost.read_history(0)
     lost.charge_everyone(11)
@@ -82,7 +82,7 @@ def test_charges_of_both_logs_add_up_once(lost):
 
 
 def test_returned_charge_makes_a_running_job_refuse_the_resident(lost):
-    restored = lost.create_backup().vouch(1)
+    restored = lost.create_backup().force_recovery(1)
     lost.charge_everyone(ALLOWANCE - 15)
     restored.submit_job("job", 60)
     restored.run_step("job", 10)
@@ -92,13 +92,13 @@ def test_returned_charge_makes_a_running_job_refuse_the_resident(lost):
 
 
 def test_copy_cannot_change_the_charges_since_the_latest_vouch(lost):
-    lost.vouch(1).charge_everyone(5)
+    lost.force_recovery(1).charge_everyone(5)
     lost.return_histories(entries.ResidentHistory(get_key(0), {1: 50, 2: 50}))
     assert lost.spent[0] == 5
 
 
 def test_lost_grant_and_revocation_both_return(lost):
-    restored = lost.create_backup().vouch(1)
+    restored = lost.create_backup().force_recovery(1)
     lost.grant_consent(0, 40)
     lost.revoke_consent(0)
     restored.return_histories(lost.read_history(0))
@@ -112,7 +112,7 @@ def test_lost_grant_and_revocation_both_return(lost):
 
 def test_consent_that_was_given_again_after_the_backup_returns(lost):
     lost.revoke_consent(0)
-    outdated, restored = lost.read_history(0), lost.create_backup().vouch(1)
+    outdated, restored = lost.read_history(0), lost.create_backup().force_recovery(1)
     lost.grant_consent(0, 40)
     restored.return_histories(lost.read_history(0))
     restored.return_histories(outdated, node_index=1)
@@ -126,7 +126,7 @@ def test_old_grant_undoes_no_revocation(lost, revoking_log):
         lost.grant_consent(0, 40)
     outdated = lost.read_history(0)
     lost.revoke_consent(0)
-    restored = (lost if revoking_log == "backup" else restored).create_backup().vouch(1)
+    restored = (lost if revoking_log == "backup" else restored).create_backup().force_recovery(1)
     if revoking_log == "lost":
         restored.return_histories(lost.read_history(0))
     elif revoking_log == "restored":
@@ -136,7 +136,7 @@ def test_old_grant_undoes_no_revocation(lost, revoking_log):
 
 
 def test_replayed_grant_does_not_outlast_the_lost_revocation_that_followed_it(lost):
-    restored = lost.create_backup().vouch(1)
+    restored = lost.create_backup().force_recovery(1)
     grant_index = lost.grant_consent(0, 40).index
     lost.revoke_consent(0)
     restored.commit_entry(entries.decode_entry(lost.payloads[grant_index]))
@@ -145,15 +145,15 @@ def test_replayed_grant_does_not_outlast_the_lost_revocation_that_followed_it(lo
 
 
 def test_grant_that_never_saw_a_revocation_does_not_end_it(lost):
-    second = lost.create_backup().vouch(1)
+    second = lost.create_backup().force_recovery(1)
     lost.revoke_consent(0)
     second.grant_consent(0, 40)
-    lost.vouch(2).return_histories(second.read_history(0))
+    lost.force_recovery(2).return_histories(second.read_history(0))
     assert lost.describe_consent() == (True, ALLOWANCE)
 
 
 def test_history_waits_for_an_enrolment_that_the_backup_lacks(lost):
-    restored, row = lost.create_backup().vouch(1), 2 * NODE_SIZE
+    restored, row = lost.create_backup().force_recovery(1), 2 * NODE_SIZE
     lost.enrol_residents(0, [row])
     lost.charge_everyone(7)
     lost.grant_consent(row, 40)
@@ -167,7 +167,7 @@ def test_history_waits_for_an_enrolment_that_the_backup_lacks(lost):
 
 
 def test_malformed_history_changes_nothing(lost):
-    restored = lost.create_backup().vouch(1)
+    restored = lost.create_backup().force_recovery(1)
     lost.charge_everyone(7)
     lost.grant_consent(0, 40)
     history, grant = lost.read_history(0), lost.read_history(0).grant
@@ -186,7 +186,7 @@ def test_earlier_format_takes_nothing_back_until_it_is_upgraded():
     ledger = RestorableLedger(format_version=4)
     ledger.charge_everyone(5)
     entry = entries.HistoriesMerged("admin", (entries.ResidentHistory(get_key(0), {0: 12}),))
-    assert ledger.vouch(1).apply_entry(entry).error is ErrorCode.UPGRADE_REQUIRED
+    assert ledger.force_recovery(1).apply_entry(entry).error is ErrorCode.UPGRADE_REQUIRED
     ledger.commit_entry(entries.FormatUpgraded(5, 0))
     ledger.commit_entry(entry)
     assert ledger.spent[0] == 12
@@ -197,7 +197,7 @@ def test_random_restores_keep_every_charge_and_the_last_revocation(seed):
     """The model is what really happened to one resident, in whichever log."""
     generator, ledger = random.Random(seed), RestorableLedger()
     backups, copies, final_copies = [ledger.create_backup()], [], []
-    spent, last_action, vouch_number = 0, "grant", 0
+    spent, last_action, recovery_number = 0, "grant", 0
     for _ in range(30):
         action = generator.choice(["charge", "grant", "revoke", "backup", "vouch", "return"])
         if action == "charge":
@@ -214,8 +214,8 @@ def test_random_restores_keep_every_charge_and_the_last_revocation(seed):
             backups.append(ledger.create_backup())
         elif action == "vouch":
             final_copies.append(ledger.read_history(0))
-            vouch_number += 1
-            ledger = generator.choice(backups).create_backup().vouch(vouch_number)
+            recovery_number += 1
+            ledger = generator.choice(backups).create_backup().force_recovery(recovery_number)
         elif copies:
             ledger.return_histories(generator.choice(copies))
         copies.append(ledger.read_history(0))
@@ -246,7 +246,7 @@ def test_erasure_binds_the_node_that_has_the_resident_but_only_after_a_vouch(los
     assert lost.state.histories.select_changed_rows(np.arange(5), 0).tolist() == [0]
     restored.return_histories(lost.read_history(0), node_index=1)
     assert not restored.state.registry.nodes[0].erased_indices
-    restored.vouch(1).return_histories(lost.read_history(0), node_index=1)
+    restored.force_recovery(1).return_histories(lost.read_history(0), node_index=1)
     restored.charge_everyone(7)
     assert restored.state.registry.nodes[0].erased_indices == (0,)
     assert restored.spent[:2].tolist() == [0, 7]

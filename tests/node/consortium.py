@@ -74,13 +74,13 @@ class Consortium:
         return create_checkpoint(self.state)
 
     def require_checkpoint(self, checkpoint):
-        is_vouched = checkpoint.vouch_count < self.get_checkpoint().vouch_count
-        assert is_vouched or checkpoint.index <= self.state.applied_index
+        is_forced = checkpoint.recovery_count < self.get_checkpoint().recovery_count
+        assert is_forced or checkpoint.index <= self.state.applied_index
 
     def restore_from_snapshot(self):
         self.state = decode_snapshot(encode_snapshot(self.state), self.state.jobs.archive)
 
-    def vouch_for_backup(self, entry_count):
+    def force_recovery_of_backup(self, entry_count):
         """Lose all later entries. Nodes notice at their next sync."""
         genesis, *payloads = self.payloads[:entry_count]
         self.state, self.payloads = LedgerState(), []

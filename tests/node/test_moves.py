@@ -568,7 +568,7 @@ def test_move_is_repeated_after_a_vouch_has_lost_it(hosts, is_revocation_lost):
     hosts.add_week(name)
     hosts.erase_resident(name, hosts.list_live_ids(name)[0])
     consortium.run_rounds()
-    consortium.vouch_for_backup(entry_count)
+    consortium.force_recovery_of_backup(entry_count)
     consortium.run_rounds(70)
     assert len(consortium.read_used_diaries(name)) == (2 if is_revocation_lost else 5)
     consortium.revoke_node(earlier_name)
@@ -578,7 +578,7 @@ def test_move_is_repeated_after_a_vouch_has_lost_it(hosts, is_revocation_lost):
     hosts.check_completeness()
 
 
-def found_namesakes(hosts):
+def found_conflicting_ids(hosts):
     """Return a node and its diaries. A revoked node has its identifiers, with other keys."""
     earlier_name = hosts.found_node(3)
     name = replace_node(hosts, earlier_name, is_declared=False)
@@ -591,14 +591,14 @@ def found_namesakes(hosts):
 
 @pytest.mark.parametrize("replace_trips", [False, True])
 def test_takeover_of_other_people_with_equal_identifiers_is_refused(hosts, replace_trips):
-    name, _ = found_namesakes(hosts)
+    name, _ = found_conflicting_ids(hosts)
     with pytest.raises(InputError, match="may be another person") as error:
         hosts.import_diaries(name, replace_trips=replace_trips)
     assert "--replace" not in str(error.value)
 
 
 def test_other_peoples_diaries_on_an_empty_disk_stay_out_of_queries(hosts):
-    name, weeks = found_namesakes(hosts)
+    name, weeks = found_conflicting_ids(hosts)
     hosts.consortium.stop_node(name)
     shutil.rmtree(hosts.directory / name)
     hosts.import_diaries(name, replace_trips=True)
@@ -612,7 +612,7 @@ def test_other_peoples_diaries_on_an_empty_disk_stay_out_of_queries(hosts):
 
 
 def test_unrelated_node_may_reuse_a_revoked_nodes_identifiers(hosts):
-    name, weeks = found_namesakes(hosts)
+    name, weeks = found_conflicting_ids(hosts)
     assert hosts.consortium.read_used_diaries(name) == weeks
 
 

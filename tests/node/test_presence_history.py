@@ -11,7 +11,7 @@ from choiceledger.protocol.messages import PRESENCE_INTERVAL_MS, PresenceTally
 from choiceledger.queries.node_weights import MAX_WEIGHT, WeightCalibration
 
 ROWS, ONLINE = np.arange(2), np.ones(2, bool)
-COMPLETE_FLEET = WeightCalibration()
+COMPLETE_SUMMARY = WeightCalibration()
 
 
 class Leader:
@@ -34,7 +34,7 @@ class Leader:
                 self.history.record_tally(self.term, self.tally, is_online, self.now_ms + delay_ms)
         return self.tally
 
-    def create_weighting(self, rows=ROWS, eligible_count=2, calibration=COMPLETE_FLEET):
+    def create_weighting(self, rows=ROWS, eligible_count=2, calibration=COMPLETE_SUMMARY):
         return self.history.create_weighting(rows, eligible_count, calibration, bytes(range(16)))
 
     def get_counts(self):

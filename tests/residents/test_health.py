@@ -72,7 +72,7 @@ def test_missing_nodes_are_said_to_hold_up_jobs():
         ({"ready_node_count": 35}, ["nodes_missing"]),
         ({"expected_relay_count": 2}, []),
         ({"expected_relay_count": 3}, ["relays_missing"]),
-        ({"is_fleet_known": False, "relay_count": 0, "ready_node_count": 0}, ["nodes_unknown"]),
+        ({"are_nodes_known": False, "relay_count": 0, "ready_node_count": 0}, ["nodes_unknown"]),
         ({"ready_node_count": 0, "ready_resident_count": 0}, ["too_few_residents"]),
         ({"slow_node_count": 1, "job_counts": NO_JOBS | {"running": 1}}, ["nodes_slow"]),
         ({"overdue_node_count": 1}, []),

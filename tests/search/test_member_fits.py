@@ -116,7 +116,7 @@ def test_member_keeps_its_own_bound():
 
 def test_underfunded_search_stops_early_and_names_an_epsilon():
     job, members = run_search({"a": OPTIONAL_TEXT}, generate_trips(1000), 0.2)
-    assert not job.estimate.converged and job.spent_share < 0.15
+    assert not job.estimate.converged and job.spent_fraction < 0.15
     for _, result in members:
         assert result.rank is None and "needs an epsilon of about" in result.estimate.warnings[0]
 
@@ -141,7 +141,7 @@ def test_search_spends_what_its_precision_needs():
         FitTask(task.unions[0].model_text, precision=1.5), convert_to_diaries(trips), 50.0, 0
     )
     members = list(zip(task.list_members(), decode_results(job.estimate.members), strict=True))
-    assert job.estimate.converged and job.spent_share < 5 * fit.spent_share < 1
+    assert job.estimate.converged and job.spent_fraction < 5 * fit.spent_fraction < 1
     ratios = []
     for (member, result), oracle in zip(
         members, fit_oracles(create_catalog(trips), members), strict=True

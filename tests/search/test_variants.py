@@ -46,7 +46,7 @@ def fit_variant(choices, income_effect=-0.5):
 def test_restriction_costs_a_small_part_of_its_base(choices):
     job, deviations = fit_variant(choices)
     base = fit_base()[2]
-    assert job.spent_share < base.spent_share / 4 and len(job.steps) < len(base.steps) / 2
+    assert job.spent_fraction < base.spent_fraction / 4 and len(job.steps) < len(base.steps) / 2
     assert np.abs(deviations).max() < 3
     assert job.estimate.statistics["precision"][0] < 1.7
     assert job.estimate.statistics["aic"][0] > base.estimate.statistics["aic"][0]
@@ -82,4 +82,4 @@ def test_far_more_precise_base_does_not_raise_the_cost():
     task = FitTask(variant.format_model(), start_values=start_values, precision=1.5)
     task = create_variant_task(task, text, base.estimate)
     job = run_job(task, convert_to_diaries(trips), CAP_EPSILON, 1)
-    assert job.estimate.converged and job.spent_share < cold.spent_share / 3
+    assert job.estimate.converged and job.spent_fraction < cold.spent_fraction / 3

@@ -53,7 +53,7 @@ def test_job_may_have_three_tables_of_the_largest_size():
     rows = index_rows(result.estimate)
     values = [rows[f"share.x{index}.5 to 6[b=under 1, c=9 or more]"].value for index in range(3)]
     assert values == pytest.approx([0.25, 0.5, 0.75], abs=1e-3)
-    assert len(rows) == 3000 and result.spent_share == 1
+    assert len(rows) == 3000 and result.spent_fraction == 1
 
 
 @pytest.mark.parametrize(

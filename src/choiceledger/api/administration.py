@@ -15,7 +15,7 @@ CANCELLATIONS_PATH = "/v1/admin/cancellations"
 HISTORIES_PATH = "/v1/admin/histories"
 REINSTATEMENTS_PATH = "/v1/admin/reinstatements"
 FOUNDING_PATH = "/v1/admin/founding"
-VOUCH_PATH = "/v1/admin/vouch"
+FORCED_RECOVERY_PATH = "/v1/admin/vouch"
 
 
 class MembershipDocument(msgspec.Struct, frozen=True):
@@ -112,7 +112,7 @@ class MergeResult(msgspec.Struct, frozen=True):
     merged_count: int
 
 
-class VouchQuery(msgspec.Struct, frozen=True):
+class ForcedRecoveryQuery(msgspec.Struct, frozen=True):
     """number orders the vouch, and is the same at every operator. With 0, each uses its clock.
 
     It is in the query string, which operators of earlier releases ignore.
@@ -121,5 +121,5 @@ class VouchQuery(msgspec.Struct, frozen=True):
     number: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
-class Vouch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ForcedRecovery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     names: tuple[str, ...]

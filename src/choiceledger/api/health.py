@@ -102,7 +102,7 @@ class Observation:
     job_counts: Mapping[str, int]
     links: Links = field(default_factory=dict)
     leader_name: str | None = None
-    is_fleet_known: bool = True
+    are_nodes_known: bool = True
     expected_relay_count: int = 0
     has_clock_disagreement: bool = False
     awaited_resident_count: int = 0
@@ -302,7 +302,7 @@ def _find_quarantines(observation: Observation) -> Iterator[Problem]:
 
 
 def _find_node_problems(observation: Observation) -> Iterator[Problem]:
-    if not observation.is_fleet_known:
+    if not observation.are_nodes_known:
         yield Problem(
             "nodes_unknown",
             "No leader has reported yet which relays and data nodes are online.",

@@ -80,7 +80,7 @@ class OperatorDirectory(msgspec.Struct, frozen=True):
 
 
 def format_checkpoint(checkpoint: Checkpoint) -> str:
-    return f"{checkpoint.index}:{checkpoint.hash.hex()}:{checkpoint.vouch_count}"
+    return f"{checkpoint.index}:{checkpoint.hash.hex()}:{checkpoint.recovery_count}"
 
 
 def parse_checkpoint(text: str) -> Checkpoint:

@@ -15,7 +15,7 @@ from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection import Connection
 from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.consensus.entries import Member
-from choiceledger.consensus.vouching import compute_vouch_number
+from choiceledger.consensus.forced_recovery import compute_recovery_number
 from choiceledger.consortium import ConsortiumError, validate_added_operators
 from choiceledger.ledger.entries import ResidentHistory
 from choiceledger.ledger.outcomes import ErrorCode
@@ -109,27 +109,27 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         cancellation = api.JobCancellation(job_id, reason)
         return self._request("POST", api.CANCELLATIONS_PATH, api.CancellationResult, cancellation)
 
-    def add_operator(self, member: Member, is_vouched: bool = False) -> api.MembershipDocument:
-        """is_vouched, here and in the other changes, lets a recent membership become a minority."""
+    def add_operator(self, member: Member, is_forced: bool = False) -> api.MembershipDocument:
+        """is_forced, here and in the other changes, lets a recent membership become a minority."""
         membership = self.get_membership()
         if member in membership.operators:
             return membership
         self._validate_addition(membership, membership.operators, member)
-        return self._change_membership(membership, [*membership.operators, member], is_vouched)
+        return self._change_membership(membership, [*membership.operators, member], is_forced)
 
-    def remove_operator(self, name: str, is_vouched: bool = False) -> api.MembershipDocument:
+    def remove_operator(self, name: str, is_forced: bool = False) -> api.MembershipDocument:
         """Remove an operator and revoke its credential, which could otherwise copy the log."""
         membership = self.get_membership()
         command = f"`consortium revoke {name}`"
         remaining = _exclude_operator(membership, name, command)
         with _report_unconfirmed_removal(name, command):
-            self._change_membership(membership, remaining, is_vouched)
+            self._change_membership(membership, remaining, is_forced)
         with _report_partial_removal(name, command):
             self.revoke_credential(name)
             return self.get_membership()
 
     def replace_operator(
-        self, name: str, member: Member, is_vouched: bool = False
+        self, name: str, member: Member, is_forced: bool = False
     ) -> api.MembershipDocument:
         """Replace the operator called name, or change its addresses if member has that name.
 
@@ -137,7 +137,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         """
         membership = self.get_membership()
         commands = f"`operator add {member.name} {member.peer_address} {member.http_address}"
-        commands += " --vouch`" if is_vouched else "`"
+        commands += " --vouch`" if is_forced else "`"
         if member.name != name:
             commands += f" and `consortium revoke {name}`"
         remaining = _exclude_operator(membership, name, commands)
@@ -145,26 +145,30 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         if member in membership.operators:
             return membership
         with _report_unconfirmed_removal(name, commands):
-            membership = self._change_membership(membership, remaining, is_vouched, member.name)
+            membership = self._change_membership(membership, remaining, is_forced, member.name)
         with _report_partial_removal(name, commands):
             # The removal was checked for both steps, so no other leader may refuse the second.
-            self._change_membership(membership, [*remaining, member], is_vouched=True)
+            self._change_membership(membership, [*remaining, member], is_forced=True)
             if member.name != name:
                 self.revoke_credential(name)
             return self.get_membership()
 
-    def vouch_for_operators(self, names: Sequence[str]) -> api.MembershipDocument:
+    def force_recovery(self, names: Sequence[str]) -> api.MembershipDocument:
         """Let the named operators recover from one another alone, and wait until they have."""
         self._wait_until_connected(names)
-        vouch = api.Vouch(tuple(names))
-        known_number = self._connection.view.checkpoint.vouch_count
-        query = {"number": compute_vouch_number(read_wall_clock_ms(), known_number)}
+        request = api.ForcedRecovery(tuple(names))
+        known_number = self._connection.view.checkpoint.recovery_count
+        query = {"number": compute_recovery_number(read_wall_clock_ms(), known_number)}
         accepted_names = []
         try:
             for name in names:
                 with self._connect_operator(name) as connection:
                     connection.request_bytes(
-                        "POST", api.VOUCH_PATH, vouch, query=query, retry_seconds=_RETRY_SECONDS
+                        "POST",
+                        api.FORCED_RECOVERY_PATH,
+                        request,
+                        query=query,
+                        retry_seconds=_RETRY_SECONDS,
                     )
                 accepted_names.append(name)
             return self.get_membership()
@@ -228,7 +232,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         self,
         membership: api.MembershipDocument,
         operators: Sequence[Member],
-        is_vouched: bool,
+        is_forced: bool,
         successor_name: str = "",
     ) -> api.MembershipDocument:
         change = api.MembershipChange(membership.epoch, tuple(operators))
@@ -237,7 +241,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
             api.MEMBERSHIP_PATH,
             api.MembershipDocument,
             change,
-            query={"vouch": int(is_vouched), "successor": successor_name},
+            query={"vouch": int(is_forced), "successor": successor_name},
             retry_seconds=_RETRY_SECONDS,
         )
 

@@ -26,7 +26,7 @@ class _StoredView(msgspec.Struct, frozen=True):
     genesis_hash: str
     checkpoint: Checkpoint
     directory: OperatorDirectory
-    pre_vouch_addresses: dict[str, str] = {}
+    pre_recovery_addresses: dict[str, str] = msgspec.field(default={}, name="pre_vouch_addresses")
 
 
 class LedgerView:
@@ -40,7 +40,7 @@ class LedgerView:
         self._issued_addresses = {member.name: member.http_address for member in profile.operators}
         self._directory = OperatorDirectory(0, self._issued_addresses)
         # A restored ledger lists the addresses of its backup, which may be older than these.
-        self._pre_vouch_addresses: dict[str, str] = {}
+        self._pre_recovery_addresses: dict[str, str] = {}
         self._merge_stored_view()
         self._saved = (self.checkpoint, self._directory)
         self._next_save_time = 0.0
@@ -51,7 +51,9 @@ class LedgerView:
     def get_fallback_addresses(self) -> list[tuple[str, str]]:
         """Return the names and addresses that the ledger lacks: retired ones, or newer ones."""
         addresses = self.get_addresses().values()
-        known = dict.fromkeys([*self._issued_addresses.items(), *self._pre_vouch_addresses.items()])
+        known = dict.fromkeys(
+            [*self._issued_addresses.items(), *self._pre_recovery_addresses.items()]
+        )
         return [(name, address) for name, address in known if address not in addresses]
 
     def create_headers(self) -> dict[str, str]:
@@ -68,8 +70,10 @@ class LedgerView:
                 directory = msgspec.json.decode(directory_text, type=OperatorDirectory)
             checkpoint = protocol.parse_checkpoint(checkpoint_text)
             with self._lock:
-                if checkpoint.vouch_count > self.checkpoint.vouch_count:
-                    self._pre_vouch_addresses = self._pre_vouch_addresses | self.get_addresses()
+                if checkpoint.recovery_count > self.checkpoint.recovery_count:
+                    self._pre_recovery_addresses = (
+                        self._pre_recovery_addresses | self.get_addresses()
+                    )
             self._merge_view(checkpoint, directory)
             if time.monotonic() >= self._next_save_time:
                 self.save_view()
@@ -81,7 +85,7 @@ class LedgerView:
         try:
             self._merge_stored_view()  # Another process may have seen more.
             self._saved = (self.checkpoint, self._directory)
-            view = _StoredView(1, self._genesis_hash, *self._saved, self._pre_vouch_addresses)
+            view = _StoredView(1, self._genesis_hash, *self._saved, self._pre_recovery_addresses)
             write_file_atomically(self._path, msgspec.json.encode(view))
         except OSError as error:
             _logger.warning("the ledger checkpoint is not stored: %s", error)
@@ -94,11 +98,13 @@ class LedgerView:
         except msgspec.DecodeError as error:
             raise ConfigError(f"{self._path} is malformed ({error}); delete it") from error
         if view.genesis_hash == self._genesis_hash:
-            self._pre_vouch_addresses = view.pre_vouch_addresses | self._pre_vouch_addresses
+            self._pre_recovery_addresses = (
+                view.pre_recovery_addresses | self._pre_recovery_addresses
+            )
             self._merge_view(view.checkpoint, view.directory)
 
     def _merge_view(self, checkpoint: Checkpoint, directory: OperatorDirectory) -> None:
         with self._lock:
             known = self.checkpoint
-            if (checkpoint.vouch_count, checkpoint.index) >= (known.vouch_count, known.index):
+            if (checkpoint.recovery_count, checkpoint.index) >= (known.recovery_count, known.index):
                 self.checkpoint, self._directory = checkpoint, directory

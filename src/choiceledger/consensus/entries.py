@@ -23,12 +23,12 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
 class Membership(msgspec.Struct, frozen=True, array_like=True):
     """The set of operators. Every change or vouch increases epoch.
 
-    vouch_count is the number of the latest vouch (see `vouching`), or 0. It can skip values.
+    recovery_count is the number of the latest forced recovery, or 0. It can skip values.
     """
 
     members: tuple[Member, ...]
     epoch: int
-    vouch_count: int
+    recovery_count: int
 
     @property
     def names(self) -> tuple[str, ...]:
@@ -77,5 +77,5 @@ def create_entry(
 
 def create_genesis_entry(members: Iterable[Member], payload: bytes) -> LogEntry:
     """Return the first entry of a ledger. Its hash is the ledger's identity."""
-    membership = Membership(tuple(members), epoch=1, vouch_count=0)
+    membership = Membership(tuple(members), epoch=1, recovery_count=0)
     return create_entry(GENESIS_PREVIOUS_HASH, GENESIS_INDEX, 0, payload, membership)

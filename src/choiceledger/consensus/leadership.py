@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from choiceledger.consensus.entries import LogEntry, Member, Membership
+from choiceledger.consensus.forced_recovery import get_recovery_number
 from choiceledger.consensus.membership import (
     MembershipError,
     create_next_membership,
@@ -26,7 +27,6 @@ from choiceledger.consensus.timing import (
     MAX_ELECTION_TIMEOUT_MS,
     MIN_ELECTION_TIMEOUT_MS,
 )
-from choiceledger.consensus.vouching import get_vouch_number
 
 # Dropping the oldest read is harmless: a reply also answers the requester's earlier batches.
 _MAX_PENDING_READ_COUNT = 4096
@@ -61,11 +61,11 @@ class Leadership:
         self._pending_reads: deque[tuple[int, str, int]] = deque(maxlen=_MAX_PENDING_READ_COUNT)
         self._update_followers()
         self._first_index = state.log.last_index + 1
-        current, vouch_count = self._membership, get_vouch_number(state.term)
-        vouched = None
-        if vouch_count > current.vouch_count:
-            vouched = Membership(current.members, current.epoch + 1, vouch_count)
-        state.log.append(state.term, b"", vouched)
+        current, recovery_count = self._membership, get_recovery_number(state.term)
+        forced_membership = None
+        if recovery_count > current.recovery_count:
+            forced_membership = Membership(current.members, current.epoch + 1, recovery_count)
+        state.log.append(state.term, b"", forced_membership)
 
     @property
     def is_removed(self) -> bool:
@@ -96,7 +96,7 @@ class Leadership:
             self._schedule_broadcast()
 
     def propose_membership(
-        self, members: Sequence[Member], is_vouched: bool, successor_name: str
+        self, members: Sequence[Member], is_forced: bool, successor_name: str
     ) -> LogEntry:
         state = self._state
         if not self._has_committed_in_term or state.log.membership_index > state.log.commit_index:
@@ -108,7 +108,7 @@ class Leadership:
             and state.clock.elapsed_ms - follower.last_contact_ms < MIN_ELECTION_TIMEOUT_MS
         ]
         membership = create_next_membership(self._membership, members, reachable_names)
-        if not is_vouched:
+        if not is_forced:
             changes = [membership.names]
             if successor_name:
                 changes.append((*membership.names, successor_name))

@@ -9,6 +9,7 @@ from choiceledger.consensus.entries import (
     Membership,
     create_entry,
 )
+from choiceledger.consensus.forced_recovery import get_recovery_number, is_restored_term
 from choiceledger.consensus.messages import LogPosition
 from choiceledger.consensus.storage import (
     DurableState,
@@ -17,7 +18,6 @@ from choiceledger.consensus.storage import (
     get_entry_size,
     take_batch,
 )
-from choiceledger.consensus.vouching import get_vouch_number, is_restored_term
 
 MAX_CACHE_BYTES = 16 * 1024 * 1024
 
@@ -149,7 +149,7 @@ class Log:
         if (
             entry.index <= self.last_index
             and is_restored_term(entry.term)
-            and get_vouch_number(entry.term) > get_vouch_number(self.position.term)
+            and get_recovery_number(entry.term) > get_recovery_number(self.position.term)
         ):
             raise ForkError(f"possibly committed entry {entry.index}")
 

@@ -53,7 +53,7 @@ def create_next_membership(
     current: Membership, members: Sequence[Member], reachable_names: Collection[str]
 ) -> Membership:
     """Return the successor of current, or raise MembershipError if it would stop the ledger."""
-    successor = Membership(tuple(members), current.epoch + 1, current.vouch_count)
+    successor = Membership(tuple(members), current.epoch + 1, current.recovery_count)
     if not members or len(set(successor.names)) < len(members):
         raise MembershipError(f"operators must be distinct and at least one: {successor.names}")
     if len(set(members) ^ set(current.members)) != 1:
@@ -68,7 +68,7 @@ def create_next_membership(
     return successor
 
 
-def check_vouched_names(names: Collection[str], membership: Membership) -> None:
+def check_recovery_names(names: Collection[str], membership: Membership) -> None:
     if unknown_names := sorted(set(names) - set(membership.names)):
         raise MembershipError(f"cannot vouch for {', '.join(unknown_names)}: not an operator")
     if not is_majority(names, membership):

@@ -22,10 +22,16 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from choiceledger.consensus.entries import GENESIS_INDEX, Member, Membership
+from choiceledger.consensus.forced_recovery import (
+    MAX_RECOVERY_NUMBER,
+    compute_first_term,
+    get_recovery_number,
+    is_restored_term,
+)
 from choiceledger.consensus.leases import LEASE_DURATION_HOURS
 from choiceledger.consensus.membership import (
     MembershipError,
-    check_vouched_names,
+    check_recovery_names,
     get_majority_size,
     is_majority,
 )
@@ -40,15 +46,9 @@ from choiceledger.consensus.messages import (
 from choiceledger.consensus.state import ReplicaState
 from choiceledger.consensus.storage import get_entry_size
 from choiceledger.consensus.timing import (
+    FORCED_RECOVERY_TIMEOUT_MS,
     HEARTBEAT_INTERVAL_MS,
     RECOVERY_TIMEOUT_MS,
-    VOUCH_TIMEOUT_MS,
-)
-from choiceledger.consensus.vouching import (
-    MAX_VOUCH_NUMBER,
-    compute_first_term,
-    get_vouch_number,
-    is_restored_term,
 )
 
 
@@ -79,16 +79,16 @@ class Recovery:
         self._state = state
         self.was_recovered = was_recovered
         self._contact_deadline_ms = state.clock.elapsed_ms + contact_timeout_ms
-        self._bootstrap_membership = Membership(tuple(bootstrap_members), epoch=0, vouch_count=0)
+        self._bootstrap_membership = Membership(tuple(bootstrap_members), epoch=0, recovery_count=0)
         self.is_complete = False
         self.minimum_term = 0
         self.known_members = {member.name: member for member in bootstrap_members}
         self._contact_names = dict.fromkeys(self.known_members)
         self._reports: dict[str, RecoveryReport] = {}
         self._report_times_ms: dict[str, float] = {}
-        self._vouched_names: frozenset[str] = frozenset()
-        self._vouch_number = 0
-        self._vouch_deadline_ms = 0.0
+        self._recovery_names: frozenset[str] = frozenset()
+        self._recovery_number = 0
+        self._recovery_deadline_ms = 0.0
         self._fetch: _Fetch | None = None
         self._next_survey_ms = 0.0
         self._survey_round = 0
@@ -126,17 +126,17 @@ class Recovery:
         self._reports.pop(name, None)
         self._is_confirming = False
 
-    def vouch(self, names: Collection[str], minimum_number: int) -> None:
-        if minimum_number > MAX_VOUCH_NUMBER:
+    def force_recovery(self, names: Collection[str], minimum_number: int) -> None:
+        if minimum_number > MAX_RECOVERY_NUMBER:
             raise MembershipError(
-                f"the vouch number {minimum_number} exceeds {MAX_VOUCH_NUMBER}; check the clock"
+                f"the vouch number {minimum_number} exceeds {MAX_RECOVERY_NUMBER}; check the clock"
             )
         membership = self._get_newest_membership()
-        check_vouched_names(names, membership)
+        check_recovery_names(names, membership)
         if empty_names := _list_needed_empty_logs(names, self._get_all_reports(), membership):
             raise MembershipError(f"cannot vouch for {empty_names[0]}: its ledger is empty")
-        self._vouched_names, self._vouch_number = frozenset(names), minimum_number
-        self._vouch_deadline_ms = self._state.clock.elapsed_ms + VOUCH_TIMEOUT_MS
+        self._recovery_names, self._recovery_number = frozenset(names), minimum_number
+        self._recovery_deadline_ms = self._state.clock.elapsed_ms + FORCED_RECOVERY_TIMEOUT_MS
 
     def found_ledger(self, known_index: int) -> bool:
         """Renew the lease of a log that holds only the genesis, as every member's must.
@@ -182,7 +182,7 @@ class Recovery:
             return
         fetch.next_index += len(reply.entries)
         if self.minimum_term:  # A vouch outlasts the copy that it has started.
-            self._vouch_deadline_ms = self._state.clock.elapsed_ms + VOUCH_TIMEOUT_MS
+            self._recovery_deadline_ms = self._state.clock.elapsed_ms + FORCED_RECOVERY_TIMEOUT_MS
         fetch.deadline_ms = self._state.clock.elapsed_ms + RECOVERY_TIMEOUT_MS
         if fetch.next_index > fetch.target.position.last_index:
             self.is_complete = True
@@ -255,8 +255,8 @@ class Recovery:
                     self._start_confirmation()
                 if not self._has_every_confirmation(target.membership):
                     return
-            elif self._has_vouched_quorum(reports, target.membership):
-                self.minimum_term = self._compute_vouched_term(reports, target.membership)
+            elif self._has_recovery_quorum(reports, target.membership):
+                self.minimum_term = self._compute_recovery_term(reports, target.membership)
             else:
                 return
         self._is_confirming = False
@@ -309,20 +309,20 @@ class Recovery:
             return list(membership.names)
         return [name for name in membership.names if reports[name].is_stale]
 
-    def _compute_vouched_term(
+    def _compute_recovery_term(
         self, reports: dict[str, RecoveryReport], membership: Membership
     ) -> int:
-        number, term = self._vouch_number, self._state.term
-        if number == membership.vouch_count > 0 and any(
+        number, term = self._recovery_number, self._state.term
+        if number == membership.recovery_count > 0 and any(
             report.is_recovered and report.membership == membership for report in reports.values()
         ):
             return 0  # The other survivors have recorded this vouch already.
         intact_names = [name for name, r in reports.items() if r.membership and not r.is_stale]
-        is_pending = get_vouch_number(term) > membership.vouch_count
+        is_pending = get_recovery_number(term) > membership.recovery_count
         is_restored = not is_majority(intact_names, membership) or (
             is_pending and is_restored_term(term)
         )
-        number = max(number, membership.vouch_count + 1, get_vouch_number(term))
+        number = max(number, membership.recovery_count + 1, get_recovery_number(term))
         return compute_first_term(number, is_restored)
 
     def _has_every_confirmation(self, membership: Membership) -> bool:
@@ -332,15 +332,15 @@ class Recovery:
             if name in membership.names
         )
 
-    def _has_vouched_quorum(
+    def _has_recovery_quorum(
         self, reports: dict[str, RecoveryReport], membership: Membership
     ) -> bool:
-        if self._state.clock.elapsed_ms >= self._vouch_deadline_ms:
+        if self._state.clock.elapsed_ms >= self._recovery_deadline_ms:
             return False
         return (
-            is_majority(self._vouched_names, membership)
-            and self._vouched_names <= reports.keys()
-            and not _list_needed_empty_logs(self._vouched_names, reports, membership)
+            is_majority(self._recovery_names, membership)
+            and self._recovery_names <= reports.keys()
+            and not _list_needed_empty_logs(self._recovery_names, reports, membership)
         )
 
     def _request_entries(self, fetch: _Fetch) -> None:

@@ -171,28 +171,28 @@ class Replica:
         return self._state.log.append(self.term, payload, None)
 
     def propose_membership(
-        self, members: Sequence[Member], is_vouched: bool = False, successor_name: str = ""
+        self, members: Sequence[Member], is_forced: bool = False, successor_name: str = ""
     ) -> LogEntry:
         """Append the addition or removal of one operator, or raise MembershipError.
 
-        is_vouched lets the change make a recent membership a minority. Without it, a removal is
+        is_forced lets the change make a recent membership a minority. Without it, a removal is
         also refused if adding successor_name next would do so.
         """
-        return self._get_leadership().propose_membership(members, is_vouched, successor_name)
+        return self._get_leadership().propose_membership(members, is_forced, successor_name)
 
     def step_down(self) -> None:
         """Stop leading, so that another operator can be elected."""
         if self._leadership:
             self._become_follower()
 
-    def vouch(self, names: Collection[str], minimum_number: int = 0) -> None:
+    def force_recovery(self, names: Collection[str], minimum_number: int = 0) -> None:
         """Let recovery trust the disks of names, a majority, or raise MembershipError.
 
         Each recovering operator needs its own call, with the same minimum_number, which must exceed
         that of every earlier vouch that the disks lack. A recovered one has nothing to do.
         """
         if self._recovery:
-            self._recovery.vouch(names, minimum_number)
+            self._recovery.force_recovery(names, minimum_number)
 
     def found_ledger(self, known_index: int) -> bool:
         """Let a first start proceed after its lease, or raise MembershipError if it is none.

@@ -18,7 +18,7 @@ RECOVERY_TIMEOUT_MS = 1500
 # that their disks have forgotten redials within this time, and reveals a later membership.
 UNKNOWN_OPERATOR_TIMEOUT_MS = 3000
 # A vouch whose operators have not all reported by then lapses, so that it cannot act much later.
-VOUCH_TIMEOUT_MS = 10_000
+FORCED_RECOVERY_TIMEOUT_MS = 10_000
 MAX_CLOCK_STEP_MS = 100
 # How long a new commit index waits for another write to carry it to the disk.
 COMMIT_WRITE_DELAY_MS = 500

@@ -48,7 +48,7 @@ from choiceledger.estimation.search.classes import (
     search_classes,
 )
 from choiceledger.estimation.search.given_starts import check_given_start
-from choiceledger.estimation.search.ladders import create_null_parameters
+from choiceledger.estimation.search.grids import create_null_parameters
 from choiceledger.estimation.search.optimizer import search_optimum
 from choiceledger.estimation.search.plain_annealing import run_plain_annealing
 from choiceledger.estimation.search.scaling import Scales
@@ -100,7 +100,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         scales, search = align_coordinates(session, session.atlas, scales, search)
     else:
         search = yield from search_optimum(session, scales)
-    scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
+    scales, point, basis = scales.convert_to_search(search.point, search.basis)
     search = replace(search, point=point, basis=basis)
     session.record = record = FitRecord(scales, [], class_shares)
     estimation = yield from estimate_optimum(session, scales, search, record.measurements)
@@ -138,7 +138,7 @@ def _continue_estimation(
     if precision := session.target_precision:
         need = compute_needed_budget(session, estimation.inference, precision, Allocation())
         spent_units = session.spent_units
-        floor = spent_units * (1 + _MIN_CONTINUATION_FRACTION * session.final_fraction)
+        floor = spent_units * (1 + _MIN_CONTINUATION_FRACTION * session.own_fraction)
         session.set_budget(np.clip(need, floor, MAX_BUDGET_GROWTH * spent_units))
     return (yield from repeat_estimation(session, scales, estimation))
 
@@ -162,7 +162,7 @@ def _finish_fit(
         if session.atlas:
             session.atlas.unbounded_position = inference.unprojected_point[session.atlas.indices]
         # The log-likelihood of a nearby point is better than a much noisier one.
-        earlier = releases if session.remaining_share < session.final_share / 2 else None
+        earlier = releases if session.remaining_fraction < session.final_fraction / 2 else None
         releases = yield from commit_estimate(session, scales, inference)
         releases = releases and (earlier or releases)
         # The last move's own query may be the first to show a departure.
@@ -270,7 +270,7 @@ class FitPlanner:
             self._progress = self._step_count / self._task.iteration_count
         else:
             # The queries' costs grow about linearly.
-            progress = math.sqrt(self._session.spent_share)
+            progress = math.sqrt(self._session.spent_fraction)
             self._progress = min(max(self._progress, progress), _MAX_PROGRESS)
         return Estimate(self._progress, standard_errors=self._session.standard_errors)
 
@@ -316,7 +316,7 @@ def _restore_session(session: FitSession, record: FitRecord) -> None:
     session.record, session.mean_weight = record, record.mean_weight
     precision = session.target_precision
     own_units = targets.forecast_budget(session, precision) if precision else session.cap_units
-    session.final_fraction = min(_MAX_FINAL_RATIO * own_units / record.spent_units, 1)
+    session.own_fraction = min(_MAX_FINAL_RATIO * own_units / record.spent_units, 1)
     session.spent_units = record.spent_units
     session.set_budget(record.spent_units if session.target_precision else session.cap_units)
 

@@ -68,7 +68,7 @@ class FitSession:
         available_units: what the ledger still lets the job spend.
         changed_count: that of the latest step.
         record: what a later job can continue from, once the estimation has begun.
-        final_fraction: the part of the budget to which final_share refers, in a small extension.
+        own_fraction: the part of the budget to which final_fraction refers, in a small extension.
         keeps_record: whether the result will hold record.
         outcome: what the committed estimate came from, for the members of a search.
     """
@@ -89,7 +89,7 @@ class FitSession:
     outcome: "tuple[Scales, Inference] | None" = None
     record: "FitRecord | None" = None
     keeps_record: bool = False
-    final_fraction: float = 1.0
+    own_fraction: float = 1.0
     cohort_size: int = field(init=False)
     generator: np.random.Generator = field(init=False)
     target_precision: float | None = field(init=False, default=None)
@@ -127,10 +127,10 @@ class FitSession:
         return choose_precision(self.context.rho_units)
 
     @property
-    def final_share(self) -> float:
+    def final_fraction(self) -> float:
         """The cost of the log-likelihood, which must also detect residents with large weights."""
-        weighted_share = TUNING.weighted_final_share if self.model.weight_column else 0.0
-        return self.final_fraction * max(self.precision.final_share, weighted_share)
+        weighted_share = TUNING.weighted_final_fraction if self.model.weight_column else 0.0
+        return self.own_fraction * max(self.precision.final_fraction, weighted_share)
 
     @property
     def cap_units(self) -> int:
@@ -141,31 +141,31 @@ class FitSession:
         return max(min(self.context.rho_units, self.cap_units) - self.spent_units, 0)
 
     @property
-    def remaining_share(self) -> float:
+    def remaining_fraction(self) -> float:
         return self.remaining_units / self.context.rho_units
 
     @property
-    def spare_share(self) -> float:
+    def spare_fraction(self) -> float:
         """What new measurements may cost. With a cap, that is as much again as was spent."""
         if not self.target_precision:
-            return self.remaining_share
+            return self.remaining_fraction
         units = min(self.spent_units, self.available_units)
-        return max(units / self.context.rho_units, self.remaining_share)
+        return max(units / self.context.rho_units, self.remaining_fraction)
 
-    def claim_spare_share(self) -> None:
+    def claim_spare_fraction(self) -> None:
         if self.target_precision:
-            self.set_budget(self.spent_units + self.spare_share * self.context.rho_units)
+            self.set_budget(self.spent_units + self.spare_fraction * self.context.rho_units)
 
     @property
-    def spent_share(self) -> float:
-        return 1 - self.remaining_share
+    def spent_fraction(self) -> float:
+        return 1 - self.remaining_fraction
 
     @property
     def unit_noise(self) -> float:
         """The noise in a mean of vectors with a clip norm of 1, if it had the whole budget."""
         return self._sum_noise / math.sqrt(self.context.rho_units) / self.cohort_size
 
-    def compute_share(self, clip_norm: float, noise: float) -> float:
+    def compute_budget_fraction(self, clip_norm: float, noise: float) -> float:
         """Return the share at which a mean of vectors with that clip_norm has that noise."""
         return (clip_norm * self.unit_noise / noise) ** 2
 

@@ -13,10 +13,10 @@ class Tuning:
     score_knot: float = 0.85
     hessian_knot: float = 1.4
     # Of a query's main block, for each scalar or histogram that accompanies it.
-    scalar_share: float = 0.06
+    scalar_fraction: float = 0.06
 
     # The most for each of the two scale queries.
-    scale_share: float = 0.01
+    scale_fraction: float = 0.01
     # A starting standard deviation or lognormal coefficient moves a typical utility by this much.
     start_utility: float = 0.5
     # With fewer trips a resident, a lognormal's sigma starts higher in inverse proportion.
@@ -25,16 +25,16 @@ class Tuning:
     long_diary_power: float = 0.2
 
     # The usual cost of a minor query, and the most for one.
-    min_round_share: float = 0.005
-    max_round_share: float = 0.02
+    min_round_fraction: float = 0.005
+    max_round_fraction: float = 0.02
     # The most for a search, and for the score or the Hessian of a move (journal/newton-search.md).
-    max_search_share: float = 0.25
-    max_move_share: float = 0.015
+    max_search_fraction: float = 0.25
+    max_move_fraction: float = 0.015
     # The cost of a Hessian after a short move, over that of one that only steers.
     last_hessian_ratio: float = 32.0
     # After a move this short, a Hessian may cost that share, to replace the estimation's.
     last_move_distance: float = 0.07
-    max_last_hessian_share: float = 0.08
+    max_last_hessian_fraction: float = 0.08
     # The least curvature of a new axis and of a move, over the Hessian's noise.
     basis_floor: float = 0.5
     step_floor: float = 0.7
@@ -57,21 +57,21 @@ class Tuning:
     # The noise of the gradient after a move, over that move's length.
     move_noise_ratio: float = 0.05
     # Of all the iterations that are requested beyond what the fit needs.
-    spare_share: float = 0.05
+    spare_fraction: float = 0.05
     # The chance that noise passes for a move's loss.
     drift_level: float = 0.01
     # The most for the gain of a move, and the temperature over that gain's standard deviation.
-    move_test_share: float = 0.0005
+    move_test_fraction: float = 0.0005
     temperature_ratio: float = 2.0
 
     # Estimation rounds. The Hessian's shares are of a round's cost, and double if it is unresolved.
     estimation_round_count: int = 8
-    min_hessian_share: float = 0.06
-    max_hessian_share: float = 0.3
+    min_hessian_fraction: float = 0.06
+    max_hessian_fraction: float = 0.3
     # Of a round's cost, for the scores' norms, which locate the cap (journal/clipped-mean.md).
-    norm_share: float = 0.1
+    norm_fraction: float = 0.1
     # Of the Hessian's cost; or of the round's, if tails are heavy and sampling error dominates.
-    outer_product_share: float = 0.2
+    outer_product_fraction: float = 0.2
     # The most by which a score's variance may exceed its curvature in the search's Hessian.
     max_information_ratio: float = 1.25
     # The power of the Hessian by which each round whitens the basis.
@@ -81,7 +81,7 @@ class Tuning:
     # A round's step is shortened by a quarter if it is this many times its noise.
     noise_step_ratio: float = 4.0
     # The least cost of a weighted fit's log-likelihood.
-    weighted_final_share: float = 0.04
+    weighted_final_fraction: float = 0.04
     # A typical third derivative of the whitened log-likelihood, if the scores have no tail.
     third_derivative: float = 0.5
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
@@ -107,7 +107,7 @@ class Tuning:
     # The information test: the noise that it aims for, the most that it costs, and the least ratio
     # of the scores' outer product to the Hessian at which an estimate is usable.
     information_error: float = 0.01
-    max_information_share: float = 0.04
+    max_information_fraction: float = 0.04
     min_information_ratio: float = 0.5
 
 

@@ -8,4 +8,4 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
 
     index: int
     hash: bytes
-    vouch_count: int
+    recovery_count: int

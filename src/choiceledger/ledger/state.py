@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import assert_never
 
 from choiceledger.consensus.entries import LogEntry, Membership
-from choiceledger.consensus.vouching import is_restored_term
+from choiceledger.consensus.forced_recovery import is_restored_term
 from choiceledger.dictionary.narrowing import find_narrowed_columns
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.unit_history import UnitHistory
@@ -68,8 +68,8 @@ class LedgerState:
         request_indices: by resident key, then by action and request_id, where each took effect.
         known_purposes, known_institutions: those of enrolments and jobs, by case-folded name.
         decision_digest: covers each rejection, count of eligible residents and total of charges.
-        skipped_vouch_number_count: the numbers below the latest vouch's that no vouch here has.
-        rollback_vouch_number: that of the latest vouch when the jobs were last held, or 0.
+        skipped_recovery_number_count: the numbers below the latest vouch's that no vouch here has.
+        rollback_recovery_number: that of the latest vouch when the jobs were last held, or 0.
         narrowed_columns: those in which diaries that were imported earlier may lack a valid value.
         scanned_row_count: the resident count, summed over the entries whose time grows with it.
     """
@@ -96,8 +96,8 @@ class LedgerState:
     known_institutions: dict[str, str] = field(default_factory=dict)
     requests: RequestTable = field(default_factory=RequestTable)
     decision_digest: bytes = b""
-    skipped_vouch_number_count: int = 0
-    rollback_vouch_number: int = 0
+    skipped_recovery_number_count: int = 0
+    rollback_recovery_number: int = 0
     unit_history: UnitHistory = field(default_factory=UnitHistory)
     narrowed_columns: set[str] = field(default_factory=set)
     faults: FaultTable = field(default_factory=FaultTable)
@@ -111,9 +111,9 @@ class LedgerState:
         self.scanned_row_count = 0
 
     @property
-    def vouch_count(self) -> int:
+    def recovery_count(self) -> int:
         """How many vouches the log records."""
-        return self.membership.vouch_count - self.skipped_vouch_number_count
+        return self.membership.recovery_count - self.skipped_recovery_number_count
 
     def apply_entry(self, log_entry: LogEntry) -> Outcome:
         """Apply the next committed entry."""
@@ -127,10 +127,12 @@ class LedgerState:
             ) from error
         self.applied_index, self.applied_hash = index, log_entry.hash
         if log_entry.membership is not None:
-            is_vouch = log_entry.membership.vouch_count > self.membership.vouch_count
-            if is_vouch:
-                self._record_vouch(log_entry.membership.vouch_count, log_entry.term)
-            self._change_membership(log_entry.membership, is_vouch)
+            is_forced_recovery = (
+                log_entry.membership.recovery_count > self.membership.recovery_count
+            )
+            if is_forced_recovery:
+                self._record_forced_recovery(log_entry.membership.recovery_count, log_entry.term)
+            self._change_membership(log_entry.membership, is_forced_recovery)
         self.scanned_row_count += len(self.consent) * isinstance(entry, _SCANNING_ENTRIES)
         request = identify_request(entry)
         outcome = self.requests.find_outcome(*request) or self._decide_entry(entry)
@@ -392,27 +394,27 @@ class LedgerState:
         record_names(self.known_institutions, [entry.institution])
         return index
 
-    def _record_vouch(self, number: int, term: int) -> None:
-        self.skipped_vouch_number_count += number - self.membership.vouch_count - 1
-        self.histories.record_vouch(number, self.applied_index)
+    def _record_forced_recovery(self, number: int, term: int) -> None:
+        self.skipped_recovery_number_count += number - self.membership.recovery_count - 1
+        self.histories.record_forced_recovery(number, self.applied_index)
         if is_restored_term(term):
             self._hold_jobs(number)
 
     def _record_rollback(self) -> None:
         """One vouch holds the jobs once, so that a late node cannot undo `job continue`."""
-        if not 0 < self.rollback_vouch_number == self.membership.vouch_count:
-            self._hold_jobs(self.membership.vouch_count)
+        if not 0 < self.rollback_recovery_number == self.membership.recovery_count:
+            self._hold_jobs(self.membership.recovery_count)
 
-    def _hold_jobs(self, vouch_number: int) -> None:
-        self.rollback_vouch_number = vouch_number
+    def _hold_jobs(self, recovery_number: int) -> None:
+        self.rollback_recovery_number = recovery_number
         for job in self.jobs.active.values():
-            job.is_held = True
+            job.requires_manual_resume = True
             if job.query and job.query.seal:
                 del job.queries[1:]
             else:
                 job.clear_queries()
 
-    def _change_membership(self, membership: Membership, is_vouch: bool) -> None:
+    def _change_membership(self, membership: Membership, is_forced_recovery: bool) -> None:
         """End all operator keys, sessions and queries. A sealed query keeps its charge.
 
         After a vouch, it remains until the leader unmasks or voids it.
@@ -426,8 +428,8 @@ class LedgerState:
         for job in self.jobs.active.values():
             query = job.query
             job.clear_queries()
-            if is_vouch and job.rules.keeps_seals_at_vouch and query and query.seal:
-                query.vouch_index = query.vouch_index or self.applied_index
+            if is_forced_recovery and job.rules.keeps_seals_at_recovery and query and query.seal:
+                query.recovery_index = query.recovery_index or self.applied_index
                 job.queries = [query]
             elif query and query.seal:
                 job.record_deficit()

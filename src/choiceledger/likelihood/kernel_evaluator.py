@@ -221,10 +221,13 @@ class LikelihoodEvaluator:
         modes, is_kept = self._mode_cache.find_starts(candidates, rows)
         arguments = _encode_array(candidates), _encode_array(probes), is_expansion
         query, positions = _build_query(self._terms, *arguments)
-        effort = self._choose_effort(
+        sampling_plan = self._choose_sampling_plan(
             query[0], rows, draw_count, hessian_draw_count, is_expansion, is_kept
         )
-        query_count, max_draw_count = self._query_count, int(effort.draw_counts.max(initial=1))
+        query_count, max_draw_count = (
+            self._query_count,
+            int(sampling_plan.draw_counts.max(initial=1)),
+        )
         uniforms = _hash_to_uniforms(self._resident_seeds[rows], query_count)
         uniforms[self._is_warm[rows], 1:] = 0
         order = np.argsort(-self._stored_trip_counts[rows], kind="stable")
@@ -235,8 +238,10 @@ class LikelihoodEvaluator:
             _build_shifts(self._seed, query_count, random_count, max_draw_count),
             order,
             rows[order],
-            effort,
-            convert_to_float32(np.column_stack([self.trip_counts[rows], effort.iteration_counts])),
+            sampling_plan,
+            convert_to_float32(
+                np.column_stack([self.trip_counts[rows], sampling_plan.iteration_counts])
+            ),
             uniforms,
             retained := self._retained[rows],
             modes.reshape(len(rows), len(candidates) * random_count),
@@ -254,7 +259,7 @@ class LikelihoodEvaluator:
             defer_update(update_states)
         return batch.log_likelihoods, batch.probe_results, positions
 
-    def _choose_effort(
+    def _choose_sampling_plan(
         self,
         candidates: Candidates,
         rows: NDArray[np.int64],

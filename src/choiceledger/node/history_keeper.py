@@ -40,14 +40,14 @@ class HistoryKeeper:
         self._due_ms = 0.0
         # The lowest log index of the pages so far, if more pages follow.
         self._partial_index: int | None = None
-        self._returned_vouch_number = copy.vouch_number
+        self._returned_recovery_number = copy.recovery_number
         self._statements: Iterator[HistoriesReturned] = iter(())
         self._statement: HistoriesReturned | None = None
 
-    def get_return(self, vouch_number: int) -> HistoriesReturned | None:
-        """Return the next statement that the ledger of vouch_number has yet to confirm."""
-        if vouch_number != self._returned_vouch_number:
-            self._returned_vouch_number, self._request = vouch_number, None
+    def get_return(self, recovery_number: int) -> HistoriesReturned | None:
+        """Return the next statement that the ledger of recovery_number has yet to confirm."""
+        if recovery_number != self._returned_recovery_number:
+            self._returned_recovery_number, self._request = recovery_number, None
             self._positions_by_row = {}
             self._statements = map(HistoriesReturned, batch_histories(self.copy.list_histories()))
             self.confirm_return()
@@ -66,8 +66,12 @@ class HistoryKeeper:
                 self._positions[public_key] = len(copy.public_keys)
                 copy.public_keys.append(public_key)
         self._positions_by_row = {row: self._positions[key] for _, row, key in roster}
-        if (copy.vouch_number, copy.rows) != (self._returned_vouch_number, rows):
-            copy.vouch_number, copy.rows, copy.known_index = self._returned_vouch_number, rows, 0
+        if (copy.recovery_number, copy.rows) != (self._returned_recovery_number, rows):
+            copy.recovery_number, copy.rows, copy.known_index = (
+                self._returned_recovery_number,
+                rows,
+                0,
+            )
         self._start_request(rows, None, now_ms)
 
     def set_view(self, view_id: bytes, now_ms: float) -> None:
@@ -87,9 +91,9 @@ class HistoryKeeper:
             return
         copy, rows = self.copy, BitMap.deserialize(page.resident_indices)
         positions = np.fromiter(map(self._positions_by_row.__getitem__, rows), np.intp, len(rows))
-        for vouch_number, content in page.charges.items():
-            column = copy.charges.get(vouch_number, np.zeros(0, np.int64))
-            column = copy.charges[vouch_number] = extend_column(column, len(copy.public_keys))
+        for recovery_number, content in page.charges.items():
+            column = copy.charges.get(recovery_number, np.zeros(0, np.int64))
+            column = copy.charges[recovery_number] = extend_column(column, len(copy.public_keys))
             column[positions] = np.maximum(column[positions], np.frombuffer(content, "<i8"))
         # The ledger has merged this node's changes, so its own supersede them.
         copy.changes.update((each.public_key, each) for each in page.changes)
@@ -105,7 +109,7 @@ class HistoryKeeper:
         copy, encoded_rows = self.copy, BitMap(rows, optimize=True).serialize()
         is_urgent = partial_index is not None or not copy.known_index
         self._request = HistoryRequest(
-            self._random_bytes(8), copy.vouch_number, encoded_rows, copy.known_index, is_urgent
+            self._random_bytes(8), copy.recovery_number, encoded_rows, copy.known_index, is_urgent
         )
         self._partial_index, self._due_ms = partial_index, now_ms
         self.tick(now_ms)

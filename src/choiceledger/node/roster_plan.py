@@ -35,7 +35,7 @@ _ERASED_ON_OTHER_NODE = (
     "they were erased on another node, whose residents this store has too; the erasures apply here "
     "once this node has taken over those residents"
 )
-_IS_NAMESAKE = (
+_IS_ID_CONFLICT = (
     "the store has the keys of other enrolled people under their identifiers; import this node's "
     "own diaries and saved residents with --replace"
 )
@@ -66,14 +66,14 @@ class RosterPlan:
         erasures: are safe to commit from any store.
         additions: enrolments and moves, which must follow the store's import counter.
         left_out_counts: by reason, the stored residents whose diaries no query can use.
-        namesake_ids: identifiers on the roster whose stored keys are other enrolled people's.
+        conflicting_ids: identifiers on the roster whose stored keys are other enrolled people's.
         missing_import_counter: that of a revoked node whose residents' diaries are outdated, or 0.
     """
 
     erasures: list[entries.NodeStatement] = field(default_factory=list)
     additions: list[entries.NodeStatement] = field(default_factory=list)
     left_out_counts: Counter[str] = field(default_factory=Counter)
-    namesake_ids: set[str] = field(default_factory=set)
+    conflicting_ids: set[str] = field(default_factory=set)
     missing_import_counter: int = 0
 
 
@@ -163,8 +163,8 @@ class RosterPlanner:
         plan, predecessor_indices = self.plan, self._find_possible_predecessors()
         for resident_id, public_key in self._changed_keys.items():
             if public_key in self._locations:
-                plan.namesake_ids.add(resident_id)
-                plan.left_out_counts[_IS_NAMESAKE] += 1
+                plan.conflicting_ids.add(resident_id)
+                plan.left_out_counts[_IS_ID_CONFLICT] += 1
         new_residents, erased_keys = [], []
         rows_by_offer = defaultdict[tuple[int, int], list[int]](list)
         blocked_offers = set[tuple[int, int]]()

@@ -185,7 +185,7 @@ class LedgerSync:
     def record_commit(self, index: int, entry_hash: bytes) -> None:
         """Advance the checkpoint to an entry of the view in which the node is ready."""
         if self.checkpoint and index > self.checkpoint.index:
-            self.checkpoint = Checkpoint(index, entry_hash, self.checkpoint.vouch_count)
+            self.checkpoint = Checkpoint(index, entry_hash, self.checkpoint.recovery_count)
 
     def tick(self, now_ms: float) -> None:
         if now_ms < self._due_ms or not self._view_id:
@@ -253,7 +253,10 @@ class LedgerSync:
             raise _BlockedError(outcome.message)
         if record.genesis_hash != self._signer.genesis_hash:
             raise _BlockedError("the ledger's genesis hash is not the one in the credentials")
-        if not self.checkpoint or self.checkpoint.vouch_count != record.checkpoint.vouch_count:
+        if (
+            not self.checkpoint
+            or self.checkpoint.recovery_count != record.checkpoint.recovery_count
+        ):
             self.checkpoint, self._planner, self._session = record.checkpoint, None, None
             self._dictionary_version, self._erased_copies = 0, {}
         if record.dictionary:
@@ -293,7 +296,7 @@ class LedgerSync:
     ) -> entries.NodeRegistered | entries.NodeSigned | ResidentLookup | None:
         if self._signer.certificate_der not in record.certificates:
             return entries.NodeRegistered(self._signer.certificate_der)
-        if returned := self._histories.get_return(record.checkpoint.vouch_count):
+        if returned := self._histories.get_return(record.checkpoint.recovery_count):
             self._return_entry = self._sign_statement(returned)
             return self._return_entry
         self._histories.follow_roster(self._roster, now_ms)
@@ -305,7 +308,7 @@ class LedgerSync:
             return self._planner.lookup
         plan = self._planner.plan
         # An import would give a namesake's diary the roster's key, and so hide whose it is.
-        roster = [each for each in self._roster if each[0] not in plan.namesake_ids]
+        roster = [each for each in self._roster if each[0] not in plan.conflicting_ids]
         self.enrolled_keys.update((name, key) for name, _, key in roster)
         statement: entries.NodeStatement | None = None
         if record.erased_indices is not None:
@@ -413,7 +416,7 @@ class LedgerSync:
 
     def _create_readiness(self, session_index: int, session: NodeSession) -> Readiness:
         residents = self.store.residents
-        excluded_ids = self.erased_ids | self._get_plan().namesake_ids
+        excluded_ids = self.erased_ids | self._get_plan().conflicting_ids
         excluded_ids |= {each.resident_id for each in residents if each.is_erased}
         current = self._create_version(self.store, excluded_ids)
         rows = current.rows.tolist()

@@ -243,7 +243,7 @@ class CommandRouter:
                         members, peers.list_reachable_peers(), peers.get_links()
                     )
                 log_entry = ledger.replica.propose_membership(
-                    members, pending.change.is_vouched, pending.change.successor_name
+                    members, pending.change.is_forced, pending.change.successor_name
                 )
                 ledger.watch_entry(log_entry, pending.callback)
             except MembershipError as error:

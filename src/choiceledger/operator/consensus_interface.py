@@ -77,10 +77,10 @@ class ConsensusInterface:
         self._core.submit(command, report_outcome, read_monotonic_ms())
         self._service.schedule_flush()
 
-    def vouch(self, reply: _Reply, names: Collection[str], minimum_number: int) -> None:
+    def force_recovery(self, reply: _Reply, names: Collection[str], minimum_number: int) -> None:
         """The result is why the vouching is rejected, or an empty string."""
         try:
-            self._core.replica.vouch(names, minimum_number)
+            self._core.replica.force_recovery(names, minimum_number)
         except MembershipError as error:
             reply(str(error))
         else:

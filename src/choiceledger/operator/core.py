@@ -31,8 +31,8 @@ from choiceledger.operator.messages import (
     ArchiveRequest,
     Command,
     CommandReply,
-    FleetSummary,
     ForwardedCommand,
+    NodeSummary,
     PeerHeartbeat,
     PeerMessage,
     RevocationNotice,
@@ -99,7 +99,7 @@ class OperatorEnvironment:
 @dataclass(frozen=True)
 class _LeaderTasks:
     term: int
-    fleet: NodeDirectory
+    node_directory: NodeDirectory
     node_sync: NodeSyncServer
     coordinator: Coordinator
     faults: FaultRecorder
@@ -178,7 +178,7 @@ class OperatorCore:
     def get_status(self) -> OperatorStatus:
         state, membership = self.ledger.state, self.replica.membership
         heartbeat = self.get_leader_heartbeat()
-        fleet = (heartbeat and heartbeat.fleet) or FleetSummary()
+        summary = (heartbeat and heartbeat.node_summary) or NodeSummary()
         return OperatorStatus(
             self.name,
             self.replica.get_status(),
@@ -187,22 +187,26 @@ class OperatorCore:
             tuple(sorted([self.name, *self.peers.list_reachable_peers()])),
             len(state.registry.nodes),
             len(state.consent),
-            fleet.relay_count,
-            fleet.ready_node_count,
-            fleet.ready_resident_count,
+            summary.relay_count,
+            summary.ready_node_count,
+            summary.ready_resident_count,
             tuple(self.peers.list_outdated_operators()),
-            fleet.slow_node_count,
-            fleet.outdated_node_count,
-            fleet.outdated_relays,
-            heartbeat is not None and heartbeat.is_fleet_known,
+            summary.slow_node_count,
+            summary.outdated_node_count,
+            summary.outdated_relays,
+            heartbeat is not None and heartbeat.are_nodes_known,
             self.peers.has_clock_disagreement(),
-            fleet.overdue_node_count,
+            summary.overdue_node_count,
             self._handover.get_impairments(),
         )
 
     def list_node_presences(self) -> list[NodePresence] | None:
         """Return None unless this operator leads."""
-        return self._tasks.fleet.list_node_presences(self.get_time_ms()) if self._tasks else None
+        return (
+            self._tasks.node_directory.list_node_presences(self.get_time_ms())
+            if self._tasks
+            else None
+        )
 
     def disconnect_operator(self, name: str, now_ms: float) -> None:
         """Report that the last link to an operator has closed. This affects only timing."""
@@ -216,7 +220,7 @@ class OperatorCore:
     def disconnect_relay(self, relay_name: str) -> None:
         self._relay_names.discard(relay_name)
         if self._tasks:
-            self._tasks.fleet.remove_relay(relay_name)
+            self._tasks.node_directory.remove_relay(relay_name)
 
     def receive_from_operator(self, sender_name: str, message: PeerMessage, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
@@ -255,7 +259,7 @@ class OperatorCore:
         """Tell a revoked operator so, because it may have been down at its removal."""
         self.peers.discard_reading(name)
         if membership := self.replica.membership:
-            notice = RevocationNotice(membership.vouch_count, membership.epoch)
+            notice = RevocationNotice(membership.recovery_count, membership.epoch)
             self._environment.send_to_operator(name, notice)
 
     def receive_from_relay(self, relay_name: str, message: RelayToOperator, now_ms: float) -> None:
@@ -272,7 +276,7 @@ class OperatorCore:
             case FaultReport():
                 self._tasks.faults.handle_report(relay_name, message)
             case RelayStatus():
-                self._tasks.fleet.record_status(relay_name, message)
+                self._tasks.node_directory.record_status(relay_name, message)
             case HistoryRequest():
                 self._tasks.histories.enqueue_request(relay_name, message)
             case RelayedSyncRequest():
@@ -303,7 +307,7 @@ class OperatorCore:
         if self._handover.tick(self.is_code_replaced):
             self._heartbeat_due_ms = now_ms
         if tasks := self._update_tasks():
-            tasks.fleet.tick(self.peers.compute_time_ms)
+            tasks.node_directory.tick(self.peers.compute_time_ms)
             tasks.coordinator.tick()
             tasks.faults.tick()
             tasks.histories.tick()
@@ -317,7 +321,7 @@ class OperatorCore:
         self._commands.advance()
         self._shares.advance()
         if tasks := self._update_tasks():
-            tasks.fleet.update_view()
+            tasks.node_directory.update_view()
             tasks.node_sync.advance()
             commands = self._commands
             tasks.coordinator.advance(not commands.is_changing_membership, commands.permits_seals)
@@ -344,7 +348,8 @@ class OperatorCore:
         if (
             membership is None
             or sender_name not in membership.names
-            or (notice.vouch_number, notice.epoch) <= (membership.vouch_count, membership.epoch)
+            or (notice.recovery_number, notice.epoch)
+            <= (membership.recovery_count, membership.epoch)
         ):
             return
         self._keys.erase_key()
@@ -368,13 +373,13 @@ class OperatorCore:
         return self._create_heartbeat() if self._tasks else self.peers.get_leader_heartbeat()
 
     def _create_heartbeat(self) -> PeerHeartbeat:
-        fleet, ready_nodes = self._tasks.fleet if self._tasks else None, None
-        if fleet and fleet.is_roster_stable:
-            node_indices = [each.node_indices for each in fleet.get_assignments().values()]
+        node_directory, ready_nodes = self._tasks.node_directory if self._tasks else None, None
+        if node_directory and node_directory.is_roster_stable:
+            node_indices = [each.node_indices for each in node_directory.get_assignments().values()]
             ready_nodes = encode_indices(np.concatenate(node_indices or [np.zeros(0, np.intp)]))
         return PeerHeartbeat(
             self._environment.read_wall_clock_ms(),
-            fleet.summary if fleet else None,
+            node_directory.summary if node_directory else None,
             FORMAT_VERSION,
             self.announced_state,
             self._environment.snapshot_store.snapshot_index,
@@ -420,11 +425,11 @@ class OperatorCore:
     def _create_tasks(self) -> _LeaderTasks:
         ledger, send_to_relay = self.ledger, self._environment.send_to_relay
         leadership_id = self._environment.random.randbytes(8)
-        fleet = NodeDirectory(ledger, send_to_relay, self._relay_names, leadership_id)
+        node_directory = NodeDirectory(ledger, send_to_relay, self._relay_names, leadership_id)
         assert self._recovered_index is not None, "a leader has recovered"
         context = LeaderContext(
             ledger,
-            fleet,
+            node_directory,
             self.peers,
             self._planners,
             self._send_to_operator,
@@ -432,8 +437,13 @@ class OperatorCore:
             self._recovered_index,
             FaultRecorder(ledger, self.peers.compute_time_ms, send_to_relay, self._relay_names),
         )
-        node_sync = NodeSyncServer(ledger, fleet, send_to_relay)
+        node_sync = NodeSyncServer(ledger, node_directory, send_to_relay)
         histories = HistoryServer(ledger, send_to_relay)
         return _LeaderTasks(
-            self.replica.term, fleet, node_sync, Coordinator(context), context.faults, histories
+            self.replica.term,
+            node_directory,
+            node_sync,
+            Coordinator(context),
+            context.faults,
+            histories,
         )

@@ -70,7 +70,7 @@ class KeyKeeper:
         needed_keys = (
             job.query.operator_keys.get(name)
             for job in jobs.active.values()
-            if job.query and job.query.vouch_index and not job.has_ambiguous_seal
+            if job.query and job.query.recovery_index and not job.has_ambiguous_seal
         )
         return not (
             self._is_published()

@@ -176,7 +176,7 @@ class LocalLedger:
 
 
 def create_checkpoint(state: LedgerState) -> Checkpoint:
-    return Checkpoint(state.applied_index, state.applied_hash, state.membership.vouch_count)
+    return Checkpoint(state.applied_index, state.applied_hash, state.membership.recovery_count)
 
 
 def has_checkpoint(
@@ -191,7 +191,7 @@ def require_checkpoint(
 ) -> None:
     """Raise RejectedError unless the ledger of state extends checkpoint. Confirm a read first."""
     require(
-        checkpoint.vouch_count < state.membership.vouch_count
+        checkpoint.recovery_count < state.membership.recovery_count
         or has_checkpoint(state, get_hash, checkpoint),
         ErrorCode.DIVERGED,
         f"the ledger lacks entry {checkpoint.index} with hash {checkpoint.hash.hex()[:16]}, "

@@ -11,7 +11,7 @@ from choiceledger.ledger.outcomes import Outcome
 from choiceledger.protocol.messages import WireMessage
 
 
-class FleetSummary(msgspec.Struct, frozen=True, array_like=True):
+class NodeSummary(msgspec.Struct, frozen=True, array_like=True):
     """The relays and ready nodes that the leader is in contact with."""
 
     relay_count: int = 0
@@ -32,7 +32,7 @@ class Condition(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PeerHeartbeat(WireMessage, frozen=True):
-    """A wall clock reading and, from the leader, its view of the fleet.
+    """A wall clock reading and, from the leader, its view of the nodes.
 
     Attributes:
         format_version: the highest ledger format that the sender reads.
@@ -46,7 +46,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
     """
 
     time_ms: int
-    fleet: FleetSummary | None
+    node_summary: NodeSummary | None
     format_version: int = 1
     state: str = ""
     snapshot_index: int = 0
@@ -58,28 +58,28 @@ class PeerHeartbeat(WireMessage, frozen=True):
     resigned_term: int = 0
 
     @property
-    def is_fleet_known(self) -> bool:
-        """Whether fleet is from a leader that the relays have had the time to report to."""
+    def are_nodes_known(self) -> bool:
+        """Whether node_summary is from a leader that the relays have had the time to report to."""
         is_stable = self.ready_nodes is not None or self.format_version < entries.FORMAT_VERSION
-        return self.fleet is not None and is_stable
+        return self.node_summary is not None and is_stable
 
 
 class RevocationNotice(WireMessage, frozen=True):
     """The only answer to a revoked operator, with the position of the sender's membership."""
 
-    vouch_number: int
+    recovery_number: int
     epoch: int
 
 
 class MembershipChange(WireMessage, frozen=True):
     """Replaces the membership of epoch, so that a delayed repeat cannot undo a later change.
 
-    Replica.propose_membership explains is_vouched and successor_name.
+    Replica.propose_membership explains is_forced and successor_name.
     """
 
     epoch: int
     members: tuple[Member, ...]
-    is_vouched: bool = False
+    is_forced: bool = False
     successor_name: str = ""
 
 

@@ -279,14 +279,14 @@ class HistoryRequest(WireMessage, frozen=True):
     """Asks for the rule changes and spending of a node's residents, once they have changed.
 
     Attributes:
-        resident_indices: a Roaring bitmap of the residents in the ledger with vouch_number.
+        resident_indices: a Roaring bitmap of the residents in the ledger with recovery_number.
         known_index: the node has their histories up to this log index.
         is_urgent: whether to answer even if nothing has changed.
         node_name: set by the relay, from the certificate of the node's link.
     """
 
     request_id: bytes
-    vouch_number: int
+    recovery_number: int
     resident_indices: bytes
     known_index: int
     is_urgent: bool

@@ -103,12 +103,12 @@ class Query(msgspec.Struct, frozen=True, omit_defaults=True, tag="analysis/2"):
 
     Attributes:
         stage: selects what nodes compute.
-        budget_share: the part of the job's remaining budget that the query spends.
+        budget_fraction: the part of the job's remaining budget that the query spends.
         arguments: flattened arrays that the planner derived from earlier answers.
     """
 
     stage: str
-    budget_share: float
+    budget_fraction: float
     blocks: tuple[Block, ...]
     arguments: dict[str, list[float]] = {}
 
@@ -189,19 +189,19 @@ def add_arguments(
 
 
 def run_group(
-    sequence: QuerySequence[_Result], arguments: dict[str, list[float]], budget_share: float
+    sequence: QuerySequence[_Result], arguments: dict[str, list[float]], budget_fraction: float
 ) -> QuerySequence[tuple[_Result, Answer]]:
-    """Spend budget_share of the rest on sequence, with arguments. Return its last answer too."""
+    """Spend budget_fraction of the rest on sequence, with arguments. Return its last answer too."""
     query = next(sequence)
     while True:
-        share = budget_share * query.budget_share
+        share = budget_fraction * query.budget_fraction
         answer = yield Query(query.stage, share, query.blocks, query.arguments | arguments)
         try:
             query = sequence.send(answer)
         except StopIteration as stop:
             result: _Result = stop.value
             return result, answer
-        budget_share = (budget_share - share) / (1 - share)
+        budget_fraction = (budget_fraction - share) / (1 - share)
 
 
 def create_stationary_plan(
@@ -235,7 +235,7 @@ class _SequencePlanner:
             self._values,
             msgspec.msgpack.encode(query),
             count_words(query.blocks),
-            min(remaining_rho_units, query.budget_share * remaining_rho_units),
+            min(remaining_rho_units, query.budget_fraction * remaining_rho_units),
         )
 
     def propose_independent_queries(self) -> Iterable[QueryPlan]:

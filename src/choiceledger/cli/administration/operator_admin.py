@@ -33,9 +33,9 @@ def pass_administrator(command: Command) -> Command:
     return run_command
 
 
-_vouch_option = click.option(
+_force_option = click.option(
     "--vouch",
-    "is_vouched",
+    "is_forced",
     is_flag=True,
     help="Vouch that no disk image of an operator will be started in the next 25 hours.",
 )
@@ -45,32 +45,32 @@ _vouch_option = click.option(
 @click.argument("name")
 @click.argument("peer_address")
 @click.argument("http_address")
-@_vouch_option
+@_force_option
 @pass_administrator
 def add_command(
     administrator: "Administrator",
     name: str,
     peer_address: str,
     http_address: str,
-    is_vouched: bool,
+    is_forced: bool,
     as_json: bool,
 ) -> None:
     """Add an operator. Issue its credentials and start it first."""
     from choiceledger.consensus.entries import Member
 
-    membership = administrator.add_operator(Member(name, peer_address, http_address), is_vouched)
+    membership = administrator.add_operator(Member(name, peer_address, http_address), is_forced)
     _print_membership(membership, as_json)
 
 
 @click.command("remove")
 @click.argument("name")
-@_vouch_option
+@_force_option
 @pass_administrator
 def remove_command(
-    administrator: "Administrator", name: str, is_vouched: bool, as_json: bool
+    administrator: "Administrator", name: str, is_forced: bool, as_json: bool
 ) -> None:
     """Remove an operator and revoke its credential, for ever."""
-    membership = administrator.remove_operator(name, is_vouched)
+    membership = administrator.remove_operator(name, is_forced)
     _print_membership(membership, as_json)
 
 
@@ -79,7 +79,7 @@ def remove_command(
 @click.argument("new_name")
 @click.argument("peer_address")
 @click.argument("http_address")
-@_vouch_option
+@_force_option
 @pass_administrator
 def replace_command(
     administrator: "Administrator",
@@ -87,14 +87,14 @@ def replace_command(
     new_name: str,
     peer_address: str,
     http_address: str,
-    is_vouched: bool,
+    is_forced: bool,
     as_json: bool,
 ) -> None:
     """Remove OLD_NAME and add NEW_NAME. With equal names, only the addresses change."""
     from choiceledger.consensus.entries import Member
 
     member = Member(new_name, peer_address, http_address)
-    membership = administrator.replace_operator(old_name, member, is_vouched)
+    membership = administrator.replace_operator(old_name, member, is_forced)
     _print_membership(membership, as_json)
 
 
@@ -117,10 +117,10 @@ def found_command(config_path: Path | None, as_json: bool) -> None:
     "changes and charges that data nodes return. Continue?"
 )
 @json_option
-def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: bool) -> None:
+def force_recovery_command(names: tuple[str, ...], config_path: Path | None, as_json: bool) -> None:
     """Restart the ledger from the disks of NAMES, a running majority, without the others."""
     with _connect_administrator(config_path, None) as administrator:
-        membership = administrator.vouch_for_operators(names)
+        membership = administrator.force_recovery(names)
     _print_membership(membership, as_json)
 
 
@@ -156,7 +156,7 @@ ADMINISTRATION_COMMANDS = (
     add_command,
     remove_command,
     replace_command,
-    vouch_command,
+    force_recovery_command,
     merge_command,
 )
 

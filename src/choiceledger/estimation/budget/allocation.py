@@ -36,14 +36,14 @@ class Allocation:
 
     @property
     def score(self) -> float:
-        return 1 - TUNING.norm_share - self.hessian - self.outer_product
+        return 1 - TUNING.norm_fraction - self.hessian - self.outer_product
 
     def create_blocks(self, scales: Scales, basis: WhiteningBasis, share: float) -> list[Block]:
         """The last block is the score's."""
         score = create_score_block(len(basis.axes), share, scales.active_fraction)
         blocks = [
             msgspec.structs.replace(
-                score, name="score_norm", size=1, cost=share * TUNING.norm_share
+                score, name="score_norm", size=1, cost=share * TUNING.norm_fraction
             ),
             create_hessian_block(basis, share * self.hessian),
             create_outer_product_block(basis, share * self.outer_product),
@@ -57,8 +57,8 @@ def allocate_first_round(search_hessian: Release | None, hessian_tolerance: floa
     errors = estimate_matrix(search_hessian).compute_relative_errors() if search_hessian else np.inf
     is_known = 2 * np.max(errors) < hessian_tolerance
     # These may remain the only outer products.
-    products = 2 * TUNING.max_hessian_share * TUNING.outer_product_share
-    return Allocation(0.0 if is_known else TUNING.max_hessian_share, products)
+    products = 2 * TUNING.max_hessian_fraction * TUNING.outer_product_fraction
+    return Allocation(0.0 if is_known else TUNING.max_hessian_fraction, products)
 
 
 def allocate_round(
@@ -93,14 +93,16 @@ def allocate_round(
     # The more of the estimate's variance is due to sampling, the more the matrices matter.
     sampling_fraction = 1 / (1 + final_noise_ratio**2)
     target = TUNING.max_hessian_error * max(1 - 1 / (1 + inference.noise_ratio**2), 1 / 8)
-    fraction = max(TUNING.max_hessian_share * min(error / target, 1) ** 2, TUNING.min_hessian_share)
+    fraction = max(
+        TUNING.max_hessian_fraction * min(error / target, 1) ** 2, TUNING.min_hessian_fraction
+    )
     if error > TUNING.max_hessian_error:
         # As it stands the fit will fail, whatever the scores get.
         fraction *= 2
     product_weight = max(fraction, needs_products * sampling_fraction)
     # The outer products' own noise spreads their eigenvalues.
     is_final = is_within_tolerance and values[-1] < TUNING.max_condition_number**2 * values[0]
-    return Allocation(fraction, TUNING.outer_product_share * product_weight, bool(is_final))
+    return Allocation(fraction, TUNING.outer_product_fraction * product_weight, bool(is_final))
 
 
 def _lacks_information(derivatives: PooledDerivatives) -> bool:

@@ -13,15 +13,15 @@ from choiceledger.estimation.tuning import TUNING
 # The cost of the diaries' mean length, if that decides whether the fit goes on.
 DECIDING_COUNT_SHARE = 0.02
 # The most that the estimation spends on the Hessian, as a share of the job's rho.
-_MAX_HESSIAN_SHARE = 3 / 4 * TUNING.max_hessian_share
+_MAX_HESSIAN_SHARE = 3 / 4 * TUNING.max_hessian_fraction
 # Real trips differ in their information, which doubles the variance of a resident's Hessian.
 _TRIP_VARIANCE_RATIO = 2
 
 
-def compute_hessian_share(session: FitSession, size: int, norm: float) -> float:
+def compute_hessian_fraction(session: FitSession, size: int, norm: float) -> float:
     """Return the share that gives the first layer the error that a search round aims for."""
     clip_norm = TUNING.hessian_knot * norm * math.sqrt((size + 1) / 2)
-    return session.compute_share(clip_norm, TUNING.search_hessian_error)
+    return session.compute_budget_fraction(clip_norm, TUNING.search_hessian_error)
 
 
 def compute_budget_deficit(
@@ -34,4 +34,4 @@ def compute_budget_deficit(
     size, length = len(session.incumbent), max(trip_count / active_fraction, 1)
     # The mean of t random matrices of rank 1 has a squared norm near size + size**2 / t.
     norm = math.sqrt(size + _TRIP_VARIANCE_RATIO * size**2 / length) / active_fraction
-    return compute_hessian_share(session, size, norm) / _MAX_HESSIAN_SHARE
+    return compute_hessian_fraction(session, size, norm) / _MAX_HESSIAN_SHARE

@@ -14,38 +14,38 @@ class Precision:
     """Shares are of the job's rho.
 
     Attributes:
-        min_round_share: the cost of the score in the first search round.
+        min_round_fraction: the cost of the score in the first search round.
         noise_ratio: budget that would only bring the noise below this many sampling standard
             errors is left unspent.
         hessian_error: the relative error below which the Hessian is not measured again.
         extra_layer_count: how many more matrix layers the estimation can detect than the search.
         draw_count: 16 can leave a Hessian 5% off at worst (journal/likelihood-method.md).
-        final_share: the cost of the log-likelihood.
+        own_fraction: the cost of the log-likelihood.
     """
 
-    min_round_share: float
+    min_round_fraction: float
     noise_ratio: float
     hessian_error: float
     extra_layer_count: int
     draw_count: int
-    final_share: float
+    final_fraction: float
 
 
 def choose_precision(rho_units: int) -> Precision:
     if rho_units < _AMPLE_RHO_UNITS:
         return Precision(
-            min_round_share=TUNING.min_round_share,
+            min_round_fraction=TUNING.min_round_fraction,
             noise_ratio=0.1,
             hessian_error=0.12,
             extra_layer_count=1,
             draw_count=16,
-            final_share=0.01,
+            final_fraction=0.01,
         )
     return Precision(
-        min_round_share=TUNING.min_round_share**2,
+        min_round_fraction=TUNING.min_round_fraction**2,
         noise_ratio=1e-9,
         hessian_error=0.0,
         extra_layer_count=3,
         draw_count=128,
-        final_share=1 / 6,
+        final_fraction=1 / 6,
     )

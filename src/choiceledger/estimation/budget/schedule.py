@@ -8,7 +8,7 @@ from choiceledger.estimation.budget import targets
 from choiceledger.estimation.budget.allocation import Allocation
 from choiceledger.estimation.inference.estimate import Inference
 from choiceledger.estimation.inference.information import (
-    compute_test_share,
+    compute_test_fraction,
     count_information_iterations,
 )
 from choiceledger.estimation.measurement.basis import create_score_block
@@ -56,7 +56,7 @@ class EstimationSchedule:
         # gets over half, so that the second can be the last, unless it should leave some unspent.
         clip_norm = 2 * create_score_block(len(session.incumbent), 1.0).first_knot
         noise = session.precision.noise_ratio / math.sqrt(session.context.resident_count)
-        is_regular &= session.compute_share(clip_norm, noise) > session.remaining_share
+        is_regular &= session.compute_budget_fraction(clip_norm, noise) > session.remaining_fraction
         first_weight = self._round_count if is_regular else 4 / 5
         self._weights = [first_weight] + [1.0] * (self._round_count - 1)
 
@@ -67,7 +67,7 @@ class EstimationSchedule:
     @property
     def is_separation_test_due(self) -> bool:
         """The test needs a drift to judge, and enough budget to detect a few dozen residents."""
-        is_late = len(self._weights) == 2 and self._session.remaining_share < 1 / 3
+        is_late = len(self._weights) == 2 and self._session.remaining_fraction < 1 / 3
         return is_late or self.is_last_round
 
     @property
@@ -88,10 +88,12 @@ class EstimationSchedule:
     def _spent_fraction(self) -> float:
         return self._pooled_units / (self._pooled_units + self._session.remaining_units)
 
-    def compute_round_share(self) -> float:
+    def compute_round_fraction(self) -> float:
         session, total = self._session, self._session.context.rho_units
-        reserved = session.final_share + compute_test_share(session) + self._reserve_units / total
-        budget = session.remaining_share - min(reserved, session.remaining_share * 3 / 4)
+        reserved = (
+            session.final_fraction + compute_test_fraction(session) + self._reserve_units / total
+        )
+        budget = session.remaining_fraction - min(reserved, session.remaining_fraction * 3 / 4)
         share = min(budget, self._useful_units / total) * self._weights[0] / sum(self._weights)
         return max(share, 1 / total)
 
@@ -155,7 +157,7 @@ class EstimationSchedule:
         need = min(need, MAX_BUDGET_GROWTH * session.spent_units)
         # A round needs some budget, however little the precision does.
         floor = session.spent_units + (session.spent_units - self._first_spent_units) / 8
-        session.set_budget(max(need, floor / (1 - 2 * session.final_share), self._first_budget))
+        session.set_budget(max(need, floor / (1 - 2 * session.final_fraction), self._first_budget))
         return True
 
 
@@ -184,4 +186,6 @@ def compute_needed_budget(
     if 4 * np.median(errors) < TUNING.max_hessian_error < errors.max():
         score_units = missing_units + targets.compute_score_units(session, inference)
         units = min(units, _MAX_OVERHEAD_RATIO * score_units)
-    return units / (1 - session.final_share - session.final_fraction * compute_test_share(session))
+    return units / (
+        1 - session.final_fraction - session.own_fraction * compute_test_fraction(session)
+    )

@@ -90,7 +90,7 @@ def is_precise(inference: Inference, precision: float) -> bool:
 def compute_score_units(session: FitSession, inference: Inference) -> float:
     """Return the cost of one release that is as precise as all the pooled scores."""
     release = inference.derivatives.score.release
-    share = session.compute_share(float(release.knots[0]), float(release.noise[0]))
+    share = session.compute_budget_fraction(float(release.knots[0]), float(release.noise[0]))
     return share * session.context.rho_units
 
 

@@ -33,14 +33,14 @@ def count_information_iterations(session: FitSession) -> int:
     return int(_has_information_query(session.model))
 
 
-def compute_test_share(session: FitSession) -> float:
+def compute_test_fraction(session: FitSession) -> float:
     """Return the budget that the tests after the estimation need."""
     if session.atlas and session.atlas.near_rivals:
-        return TUNING.max_information_share
+        return TUNING.max_information_fraction
     if not _has_information_query(session.model):
         return 0.0
-    share = session.compute_share(2 * len(session.incumbent), TUNING.information_error)
-    return min(max(share, session.precision.min_round_share), TUNING.max_information_share)
+    share = session.compute_budget_fraction(2 * len(session.incumbent), TUNING.information_error)
+    return min(max(share, session.precision.min_round_fraction), TUNING.max_information_fraction)
 
 
 def measure_information_ratios(
@@ -101,7 +101,7 @@ def _measure_weighted_products(
     The estimation's own have its square. root is the inverse root of the negative Hessian.
     """
     derivatives, size = inference.derivatives, len(root)
-    share = min(compute_test_share(session), session.remaining_share * 3 / 4)
+    share = min(compute_test_fraction(session), session.remaining_fraction * 3 / 4)
     variance = max(np.trace(root @ derivatives.score_covariance @ root) / size, 1)
     basis = replace(
         derivatives.basis,

@@ -24,19 +24,19 @@ class Nonlinearity:
     """Each array has one row for each parameter, along the axes of a basis.
 
     Attributes:
-        gauges: times a step, the parameter's change in its units. A linear parameter's change
-            counts only as far as the others do not cancel it.
+        scaling_matrix: times a step, the parameter's change in its units. A linear parameter's
+            change counts only as far as the others do not cancel it.
         steps: the shortest whitened step that makes that change 1.
         gradient_changes: the fall of the gradient over that step.
     """
 
-    gauges: FloatArray
+    scaling_matrix: FloatArray
     steps: FloatArray
     gradient_changes: FloatArray
 
     def compute_remainders(self, offsets: FloatArray) -> FloatArray:
         """Return, as columns, the independent errors of a gradient that is carried over offsets."""
-        squares = TUNING.curvature_slope * (offsets @ self.gauges.T) ** 2 / 2
+        squares = TUNING.curvature_slope * (offsets @ self.scaling_matrix.T) ** 2 / 2
         remainders: FloatArray = self.gradient_changes.T * squares[..., None, :]
         return remainders
 
@@ -45,7 +45,7 @@ class Nonlinearity:
 
         A gradient that is wrong by the step's worth then moves the optimum that much farther.
         """
-        changes = TUNING.curvature_slope * np.abs(np.vecdot(steps, self.gauges)) / 2
+        changes = TUNING.curvature_slope * np.abs(np.vecdot(steps, self.scaling_matrix)) / 2
         ratios: FloatArray = np.exp(np.minimum(changes, _MAX_LOG_RATIO))
         return ratios
 
@@ -55,14 +55,14 @@ def describe_nonlinearity(
 ) -> Nonlinearity:
     unit_steps = basis.convert_step(np.diag(scales.units))
     products = unit_steps @ negative_hessian
-    gauges = np.where(
+    scaling_matrix = np.where(
         scales.is_logarithmic[:, None],
         basis.axes / scales.units[:, None],
         products / np.vecdot(products, unit_steps)[:, None],
     )
-    steps: FloatArray = gauges @ np.linalg.inv(negative_hessian)
-    steps /= np.vecdot(steps, gauges)[:, None]
-    return Nonlinearity(gauges, steps, steps @ negative_hessian)
+    steps: FloatArray = scaling_matrix @ np.linalg.inv(negative_hessian)
+    steps /= np.vecdot(steps, scaling_matrix)[:, None]
+    return Nonlinearity(scaling_matrix, steps, steps @ negative_hessian)
 
 
 def widen_covariance(covariance: FloatArray, factors: FloatArray) -> FloatArray:

@@ -8,8 +8,8 @@ from functools import partial
 import numpy as np
 import scipy
 
-from choiceledger.estimation.inference.curvature import pool_curvature
 from choiceledger.estimation.inference.nonlinearity import Nonlinearity, describe_nonlinearity
+from choiceledger.estimation.inference.pooled_hessian import pool_hessians
 from choiceledger.estimation.inference.population_changes import allow_for_changes
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.measurement.matrices import MatrixEstimate
@@ -36,7 +36,7 @@ class PooledDerivatives:
         remainder_covariance: of the error from carrying the scores to centre.
         absence_variance: what offline residents add to the variance of a mean of unit variance.
         node_absence: that of the scores. Only the last measurement can have replicates.
-        far_moment: that of `PooledCurvature`.
+        far_moment: that of `PooledHessian`.
         changed_share: the session's, for the population that node_absence allows for.
         recent_changed_share: the part of it that is later than the first pooled Hessian.
     """
@@ -114,8 +114,8 @@ def pool_measurements(
     # A third moment of the whitened scores grows in proportion to their cap.
     third_derivative = TUNING.third_derivative * last_score.relative_cap
 
-    curvature = pool_curvature(scales, measurements, transforms, offsets, third_derivative)
-    hessian, products = curvature.negative_hessian, curvature.products
+    pooled_hessian = pool_hessians(scales, measurements, transforms, offsets, third_derivative)
+    hessian, products = pooled_hessian.negative_hessian, pooled_hessian.products
     nonlinearity = describe_nonlinearity(scales, basis, hessian.floor_matrix())
     outer_products = compute_sandwich_covariance(
         np.diag(basis.score_scales), products.compose_matrix(np.maximum(products.values, 0))
@@ -125,7 +125,7 @@ def pool_measurements(
     # The error of the Hessian grows with the distance over which it carries a gradient.
     error_variances = (offsets @ hessian.vectors) ** 2 @ hessian.variances
     hessian_errors = hessian.compose_matrix(error_variances[:, None])
-    changes = curvature.deviations @ offsets[..., None]
+    changes = pooled_hessian.deviations @ offsets[..., None]
     hessian_errors += changes @ changes.mT
     weights, remainder_covariance = _compute_weights(
         measurements,
@@ -154,12 +154,12 @@ def pool_measurements(
         node_absence=average_absences(
             [item.releases["score"].absence for item in measurements], np.abs(mean_weights)
         ),
-        far_moment=curvature.far_moment,
+        far_moment=pooled_hessian.far_moment,
         changed_share=changed_share,
-        recent_changed_share=changed_share - curvature.measurements[0].hessian_changed_share,
+        recent_changed_share=changed_share - pooled_hessian.measurements[0].hessian_changed_share,
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,
-        hessian_measurements=curvature.measurements,
+        hessian_measurements=pooled_hessian.measurements,
     )
 
 

@@ -220,7 +220,7 @@ class _PlanBuilder:
         anchors, temperature = [0], 0.0
         moves: tuple[Move, ...] = ()
         if centre_index:
-            share = TUNING.scalar_share * sum(block.cost for block in blocks)
+            share = TUNING.scalar_fraction * sum(block.cost for block in blocks)
             gains, noise, is_near = self._create_gain_block(share * (1 if is_tested else 1e-3))
             blocks, anchors = [gains, *blocks], [int(is_near), 1]
             if is_tested:
@@ -268,7 +268,7 @@ class _PlanBuilder:
         # However long the move, a trip can gain only about 1.
         limit = 2 * self.scales.trip_count / self.scales.active_fraction
         bound = float(min(basis.max_score_norm * stddev + length**2, limit))
-        share = min(share, TUNING.move_test_share)
+        share = min(share, TUNING.move_test_fraction)
         noise = bound * session.unit_noise / math.sqrt(share)
         # The cohort is a sample of the eligible residents, and differs between iterations.
         sampling_error = bound / basis.max_score_norm / math.sqrt(session.cohort_size)

@@ -26,7 +26,7 @@ def prepare_repetition(session: FitSession, scales: Scales, estimation: Estimati
     if session.remaining_step_count < math.inf or estimation.information_ratios is None:
         return False
     if _is_change_worth_measuring(session, estimation):
-        session.claim_spare_share()
+        session.claim_spare_fraction()
         return True
     precision, inference = session.target_precision, estimation.inference
     spent_units = session.spent_units
@@ -63,7 +63,7 @@ def _is_change_worth_measuring(session: FitSession, estimation: Estimation) -> b
         # The rounds since the departure may have removed most of that.
         variances = np.minimum(variances, inference.standard_errors**2 * (1 + late))
     # The matrices, the first round and the last move take about half of what is left.
-    repeated = sampling + 2 * noise * session.spent_share / max(session.spare_share, 1e-12)
+    repeated = sampling + 2 * noise * session.spent_fraction / max(session.spare_fraction, 1e-12)
     # A round since the departure is precise already, and lacks only a measurement at its optimum.
     expected = np.minimum(repeated, (sampling + noise) * (1 + late))
     return bool((variances > 2 * expected).any())

@@ -13,7 +13,7 @@ from choiceledger.estimation.measurement.matrices import (
     list_triangle_indices,
 )
 from choiceledger.estimation.measurement.statistics import (
-    LADDER_RATIO,
+    GRID_RATIO,
     FitStatistic,
     Probes,
     compress_log_gains,
@@ -31,7 +31,7 @@ from choiceledger.queries.records import QueryPlan
 
 Rows = NDArray[np.int64]
 
-# One trip that a parameter affects bends its ladder by more than this, in log-likelihood.
+# One trip that a parameter affects bends its grid by more than this, in log-likelihood.
 _MIN_BEND = 0.05
 # In float32, a larger gain has a rounding error near that bend.
 _MAX_PRECISE_GAIN = 1e5
@@ -106,20 +106,20 @@ class ResidentStatistics:
 
     @cached_property
     def unit_histograms(self) -> FloatArray:
-        """Each ladder that affects the resident gets a unit mass.
+        """Each grid that affects the resident gets a unit mass.
 
         A trip's log-probability is straight in a parameter until the utilities change by about 1,
         and straight again beyond. So the intercept of the line through two successive lengths
         counts the trips that have bent so far, however large their attributes.
         """
-        shape = len(self.rows), len(self.statistic.ladder_limits), -1
+        shape = len(self.rows), len(self.statistic.grid_limits), -1
         gains = self._values.differences[:, 1:].reshape(shape)
         if not self.statistic.has_null_incumbent:
             gains = gains - gains[..., :1]
-        bends = np.abs(LADDER_RATIO * gains[..., :-1] - gains[..., 1:]) / (LADDER_RATIO - 1)
+        bends = np.abs(GRID_RATIO * gains[..., :-1] - gains[..., 1:]) / (GRID_RATIO - 1)
         is_precise = np.abs(gains[..., 1:]) < _MAX_PRECISE_GAIN
         bends = clear_values(bends, is_precise) + ~is_precise[..., :1]
-        limits = np.array(self.statistic.ladder_limits)[:, None]
+        limits = np.array(self.statistic.grid_limits)[:, None]
         bends = np.minimum(np.maximum.accumulate(bends, axis=2), limits)
         masses: FloatArray = np.diff(bends, prepend=0) / np.maximum(bends[..., -1:], _MIN_BEND)
         return masses

@@ -141,7 +141,7 @@ def repeat_estimation(
             if not is_hessian_outdated(scales, session.changed_share - item.hessian_changed_share)
         ]
         allocation, has_changed = allocate_first_round(None, session.precision.hessian_error), True
-    elif session.target_precision or session.remaining_share > 1 / 3:
+    elif session.target_precision or session.remaining_fraction > 1 / 3:
         tolerance, noise_ratio = session.precision.hessian_error, inference.noise_ratio
         allocation = allocate_round(scales, inference, tolerance, noise_ratio)
     else:
@@ -186,7 +186,7 @@ def _run_rounds(
         estimation.estimate = convert_inference(session, scales, inference, estimation.is_separated)
         session.standard_errors = estimation.estimate.standard_errors
         if _should_discard_measurements(session, scales, estimation):
-            session.claim_spare_share()
+            session.claim_spare_fraction()
             return (yield from repeat_estimation(session, scales, estimation))
         if schedule.is_last_round:
             yield from _finish_estimation(session, scales, estimation)
@@ -233,11 +233,11 @@ def _should_discard_measurements(
     step_count = _RESTART_ROUND_COUNT + LAST_MOVE_ATTEMPT_COUNT
     if not is_hessian_outdated(scales, share) or session.remaining_step_count < step_count:
         return False
-    hessian, budget = derivatives.negative_hessian, session.spare_share - session.final_share
+    hessian, budget = derivatives.negative_hessian, session.spare_fraction - session.final_fraction
     error = float(np.median(hessian.compute_relative_errors()))
     # The share at which the Hessian has its present noise.
-    cost = session.compute_share(1.0, hessian.unit_noise)
-    return error**2 * cost < _MAX_RESTART_HESSIAN_ERROR**2 * TUNING.max_hessian_share * budget
+    cost = session.compute_budget_fraction(1.0, hessian.unit_noise)
+    return error**2 * cost < _MAX_RESTART_HESSIAN_ERROR**2 * TUNING.max_hessian_fraction * budget
 
 
 def commit_estimate(
@@ -251,18 +251,18 @@ def commit_estimate(
     parameters = session.round_parameters(scales.coordinates.convert_to_parameters(inference.point))
     basis, size = inference.derivatives.basis, len(parameters)
     # A little is kept for further attempts, and to repeat a query that is voided.
-    share = min(2 * session.final_share, session.remaining_share) * 7 / 8
-    unusable_share = min(TUNING.min_round_share, share / 3)
-    score_share = min(TUNING.move_test_share, share / 16)
+    share = min(2 * session.final_fraction, session.remaining_fraction) * 7 / 8
+    unusable_share = min(TUNING.min_round_fraction, share / 3)
+    score_fraction = min(TUNING.move_test_fraction, share / 16)
     diary_length = _estimate_diary_length(scales, inference.derivatives)
     blocks = [
-        create_score_block(size, score_share),
+        create_score_block(size, score_fraction),
         create_unusable_block(unusable_share),
         Block(
             "log_likelihoods",
             2,
             diary_length,
-            share - unusable_share - 2 * score_share,
+            share - unusable_share - 2 * score_fraction,
             log_likelihoods.LAYER_COUNT,
         ),
     ]
@@ -278,7 +278,7 @@ def commit_estimate(
     releases = yield from propose_last_move(session, scales, parameters, basis, blocks)
     is_count_fixed = session.remaining_step_count < math.inf
     count = int(session.remaining_step_count) if is_count_fixed else LAST_MOVE_ATTEMPT_COUNT - 1
-    blocks = [create_score_block(size, score_share / max(count, 1))]
+    blocks = [create_score_block(size, score_fraction / max(count, 1))]
     for _ in range(count):
         if is_count_fixed or any(session.incumbent != parameters):
             yield from propose_last_move(session, scales, parameters, basis, blocks)
@@ -314,7 +314,7 @@ def _run_round(
         centre = measurements[-1].centre
         basis = create_nest_coordinates(session.model, centre, basis).move_basis(basis, point)
     repeat_counts = schedule.divide_iterations()
-    *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
+    *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_fraction())
     score = create_score_block(score.size, score.cost, scales.active_fraction)
     rms_norm = math.sqrt(score.size / scales.active_fraction)
     score = score.add_weights(schedule.is_last_round * REPLICATE_BOUND_RATIO * rms_norm)

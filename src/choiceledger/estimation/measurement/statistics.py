@@ -10,8 +10,8 @@ from choiceledger.estimation.search.coordinates import Coordinates
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
 
-# The ratio of successive lengths in a ladder. Nine lengths span six orders of magnitude.
-LADDER_RATIO = math.exp(1.75)
+# The ratio of successive lengths in a grid. Nine lengths span six orders of magnitude.
+GRID_RATIO = math.exp(1.75)
 MIN_DRAW_COUNT = 16
 
 
@@ -49,9 +49,9 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
         unusable: the share of the trips that the model cannot use, and whether the filter leaves
             any trip, each minus a half.
     Blocks of distant candidates:
-        unit_histograms: the candidates are ladders, each of which changes one parameter by growing
-            lengths. For each ladder, the lengths at which the log-likelihood bends.
-        has_large_attribute: whether any ladder bends much earlier than for an indicator, minus a
+        unit_histograms: the candidates are grids, each of which changes one parameter by growing
+            lengths. For each grid, the lengths at which the log-likelihood bends.
+        has_large_attribute: whether any grid bends much earlier than for an indicator, minus a
             half.
         gains: those of the first candidates after the incumbent.
         pair_gains: the others are two lists of equal length; the second's gains minus the first's.
@@ -74,8 +74,8 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     Attributes:
         mean_weight: divides the residents' weights.
         anchors: as in `ResidentLikelihood.score_candidates`. The last also applies to the rest.
-        has_null_incumbent: if not, a ladder's shortest length stands in for the null model.
-        ladder_limits: per ladder, the bend beyond which further lengths do not count.
+        has_null_incumbent: if not, a grid's shortest length stands in for the null model.
+        grid_limits: per grid, the bend beyond which further lengths do not count.
         has_linear_weights: whether score_outer_product has each resident's weight once, as the
             Hessian does, instead of its square.
     """
@@ -87,7 +87,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     probes: Probes | None = None
     coordinates: Coordinates = Coordinates()
     score_scales: tuple[float, ...] = ()
-    ladder_limits: tuple[float, ...] = ()
+    grid_limits: tuple[float, ...] = msgspec.field(default=(), name="ladder_limits")
     has_null_incumbent: bool = True
     gain_penalties: tuple[float, ...] = ()
     step_lengths: tuple[float, ...] = ()

@@ -8,7 +8,7 @@ from choiceledger.estimation.measurement.statistics import FitStatistic
 from choiceledger.estimation.measurement.tails import estimate_mean
 from choiceledger.estimation.nonlinear.reference_trips import ReferenceTrips
 from choiceledger.estimation.nonlinear.utilities import MemberUtilities
-from choiceledger.estimation.search.ladders import create_null_parameters
+from choiceledger.estimation.search.grids import create_null_parameters
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.blocks import Block
@@ -35,9 +35,9 @@ def measure_pairs(
     With lengths, return the block pair_products instead. norm is that of a typical resident's
     values. The query aims for the given noise, if it can afford that.
     """
-    share = session.compute_share(2 * norm, noise)
-    share = min(max(share, session.precision.min_round_share / 4), TUNING.max_round_share)
-    share = min(share, session.remaining_share / 4)
+    share = session.compute_budget_fraction(2 * norm, noise)
+    share = min(max(share, session.precision.min_round_fraction / 4), TUNING.max_round_fraction)
+    share = min(share, session.remaining_fraction / 4)
     name = "pair_products" if lengths else "pair_gains"
     block = Block(name, pairs.shape[1], norm, share, _LAYER_COUNT, is_weighted=True)
     statistic = FitStatistic((block,), pair_lengths=lengths)
@@ -58,8 +58,8 @@ def measure_log_gains(
     model, norm = session.model, math.sqrt(len(lengths))
     candidates = utilities.insert_values(create_null_parameters(model), pairs)
     if share is None:
-        share = session.compute_share(norm, _LOG_GAIN_NOISE)
-        share = min(max(share, session.precision.min_round_share / 4), TUNING.scale_share / 2)
+        share = session.compute_budget_fraction(norm, _LOG_GAIN_NOISE)
+        share = min(max(share, session.precision.min_round_fraction / 4), TUNING.scale_fraction / 2)
     block = Block("pair_log_gains", len(lengths), norm, share)
     statistic = FitStatistic((block,), log_gain_range=log_range, pair_lengths=(*lengths.tolist(),))
     releases, _ = yield from session.run_query(statistic, np.vstack([*candidates]))

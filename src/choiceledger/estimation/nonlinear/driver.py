@@ -28,7 +28,7 @@ from choiceledger.estimation.nonlinear.starts import choose_shapes, find_ineffec
 from choiceledger.estimation.nonlinear.typical_values import measure_columns, measure_zero_fractions
 from choiceledger.estimation.nonlinear.utilities import MemberUtilities, find_member_utilities
 from choiceledger.estimation.nonlinear.weak_terms import report_held_shapes
-from choiceledger.estimation.search.ladders import create_null_parameters
+from choiceledger.estimation.search.grids import create_null_parameters
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.expressions import Expression

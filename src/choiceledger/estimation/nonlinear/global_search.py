@@ -62,7 +62,7 @@ def search_surface(
     if atlas.is_undetected.any():
         return None
     for find_rival in (_find_distant_shape, _reverse_terms):
-        if has_spare_iterations(session) and session.spent_share < _MAX_SPENT_SHARE:
+        if has_spare_iterations(session) and session.spent_fraction < _MAX_SPENT_SHARE:
             start = yield from find_rival(session, atlas, scales, search)
             if start is not None:
                 search = yield from _search_rival(session, atlas, scales, search, start)
@@ -79,13 +79,15 @@ def _find_distant_shape(
     variation = chart.measure_nonlinear_variation()
     noise = math.sqrt(variation) / 8
     scan = yield from scan_shapes(session, atlas, search, terms, noise, chart.anchor)
-    rivals, slopes, own_slopes = scan.optima, scan.slopes, scan.slopes[scan.owners]
+    rivals, gradients, own_gradients = scan.optima, scan.gradients, scan.gradients[scan.owners]
     is_rival = (np.clip(rivals, *utilities.bounds) == rivals).all(axis=1)
-    threshold = np.maximum(_MIN_SLOPE_RATIO * np.abs(own_slopes), 3 * scan.noise)
+    threshold = np.maximum(_MIN_SLOPE_RATIO * np.abs(own_gradients), 3 * scan.noise)
     if atlas.refined_basis:
         # The scan cannot show that a weak term's rival is significant, only exclude it.
-        threshold = np.maximum(_MIN_SLOPE_RATIO * np.abs(own_slopes) - scan.noise, scan.noise / 2)
-    is_rival &= np.abs(slopes) > threshold
+        threshold = np.maximum(
+            _MIN_SLOPE_RATIO * np.abs(own_gradients) - scan.noise, scan.noise / 2
+        )
+    is_rival &= np.abs(gradients) > threshold
     is_rival &= np.isfinite(chart.compute_positions(rivals)).all(axis=1)
     # A chain from a shape of the search's own basin returns to the search's contrasts.
     problems, starts = chart.create_distance_problems(is_rival.sum()), rivals[is_rival]
@@ -94,12 +96,12 @@ def _find_distant_shape(
     problems.bounds[:] = np.where(is_kept, np.clip(0, *utilities.bounds), problems.bounds)
     losses = problems.solve(starts, 20)[1]
     # The basins of one sign are mostly joined, but those of two signs only through a term of 0.
-    is_reversed = np.sign(slopes) != np.sign(own_slopes)
+    is_reversed = np.sign(gradients) != np.sign(own_gradients)
     is_distant = (losses > MAX_NEAR_FRACTION * variation) | (
-        is_reversed & (np.abs(slopes) > np.abs(own_slopes))
+        is_reversed & (np.abs(gradients) > np.abs(own_gradients))
     )[is_rival]
     is_rival[is_rival] = np.isfinite(losses) & is_distant
-    merits = is_rival * np.abs(slopes) * (1 + is_reversed)
+    merits = is_rival * np.abs(gradients) * (1 + is_reversed)
     return rivals[np.argmax(merits)] if is_rival.any() else None
 
 
@@ -141,7 +143,7 @@ def _search_rival(
     atlas.keep_patch(atlas.create_patch(start, axes @ axes.T))
     point = search.point.copy()
     point[atlas.indices] = atlas.chart.origin
-    max_share = session.spent_share + _RIVAL_SHARE
+    max_share = session.spent_fraction + _RIVAL_SHARE
     if atlas.refined_basis:
         rival = SearchResult(point, search.basis)
         rival = yield from refine_shapes(

@@ -146,11 +146,11 @@ def align_coordinates(
     # A change of 1 in utility has a curvature of about a quarter on each trip.
     curvatures = basis.compute_diagonal(np.eye(len(axes)))[indices]
     member_units = np.sqrt(scales.trip_count / 4 / curvatures)
-    ladder_units = np.maximum(member_units, units[indices] * np.abs(np.diag(transform)))
+    grid_units = np.maximum(member_units, units[indices] * np.abs(np.diag(transform)))
     # Like a logarithm, such a coordinate changes the Hessian even if the others cancel its effect.
     is_logarithmic = scales.is_logarithmic.copy()
     is_logarithmic[indices] |= ~utilities.is_outer & (radii < member_units)
-    member_units = np.where(utilities.is_outer, ladder_units, np.minimum(member_units, radii))
+    member_units = np.where(utilities.is_outer, grid_units, np.minimum(member_units, radii))
     units[indices[utilities.linear_count :]] = member_units[utilities.linear_count :]
     scales = replace(scales, units=units, is_logarithmic=is_logarithmic)
     return scales, replace(search, point=points[0], basis=basis)

@@ -10,7 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from choiceledger.estimation.budget.funding import compute_hessian_share
+from choiceledger.estimation.budget.funding import compute_hessian_fraction
 from choiceledger.estimation.measurement.basis import create_hessian_block, create_score_block
 from choiceledger.estimation.measurement.measurements import measure_move
 from choiceledger.estimation.nonlinear.atlas import Atlas
@@ -35,7 +35,7 @@ def refine_linear_search(
     session: FitSession, scales: Scales, search: SearchResult
 ) -> Procedure[SearchResult]:
     """Run rounds until a move is as short as noise makes it."""
-    while has_spare_iterations(session) and session.spent_share < _MAX_LINEAR_SHARE:
+    while has_spare_iterations(session) and session.spent_fraction < _MAX_LINEAR_SHARE:
         centre = search.point
         search, noise = yield from _run_round(session, scales, search, _LINEAR_ERROR)
         if search.basis.measure_distance(search.point - centre) < 3 * max(noise, _LINEAR_ERROR):
@@ -52,7 +52,7 @@ def refine_shapes(
 ) -> Procedure[SearchResult]:
     """Run rounds until a move hardly turns the tangent plane."""
     is_short = False
-    while has_spare_iterations(session) and session.spent_share < max_share:
+    while has_spare_iterations(session) and session.spent_fraction < max_share:
         atlas.select_chart(search.point)
         chart = atlas.chart
         axes, curvature = atlas.shorten_axes(search.basis.axes)
@@ -80,16 +80,18 @@ def _run_round(
     """Take a Newton step, aiming for that noise in the gradient. Also return the actual noise."""
     basis, size = search.basis, len(search.point)
     clip_norm = 2 * create_score_block(size, 1.0, scales.active_fraction).first_knot
-    share = max(session.compute_share(clip_norm, noise), session.precision.min_round_share)
-    share = min(share, TUNING.max_round_share)
-    hessian_share = max(compute_hessian_share(session, size, basis.hessian_norm), share / 2)
-    hessian_share = min(hessian_share, TUNING.max_round_share)
-    scalar_share = TUNING.scalar_share * hessian_share
+    share = max(
+        session.compute_budget_fraction(clip_norm, noise), session.precision.min_round_fraction
+    )
+    share = min(share, TUNING.max_round_fraction)
+    hessian_fraction = max(compute_hessian_fraction(session, size, basis.hessian_norm), share / 2)
+    hessian_fraction = min(hessian_fraction, TUNING.max_round_fraction)
+    scalar_fraction = TUNING.scalar_fraction * hessian_fraction
     blocks = [
         create_score_block(size, share, scales.active_fraction),
-        create_hessian_block(basis, hessian_share),
-        Block("hessian_norm", 1, basis.hessian_norm / 8, scalar_share, SCALAR_LAYER_COUNT),
-        Block("score_squared_norm", 1, size / 8, scalar_share, SCALAR_LAYER_COUNT),
+        create_hessian_block(basis, hessian_fraction),
+        Block("hessian_norm", 1, basis.hessian_norm / 8, scalar_fraction, SCALAR_LAYER_COUNT),
+        Block("score_squared_norm", 1, size / 8, scalar_fraction, SCALAR_LAYER_COUNT),
     ]
     measurement = yield from measure_move(session, scales, search.point, basis, blocks)
     surrogate = Surrogate(scales, measurement)

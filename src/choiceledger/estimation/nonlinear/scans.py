@@ -28,19 +28,19 @@ class Scan:
 
     Attributes:
         owners: per shape, the index of the one that is the anchor's own shape of the same term.
-        slopes: of the mean log-likelihood along steps, which have a whitened length of 1.
+        gradients: of the mean log-likelihood along steps, which have a whitened length of 1.
     """
 
     bases: FloatArray
     steps: FloatArray
     owners: list[int]
-    slopes: FloatArray
+    gradients: FloatArray
     noise: float
 
     @property
     def optima(self) -> FloatArray:
         """The values at which each shape has its best size."""
-        return self.bases + self.slopes[:, None] * self.steps
+        return self.bases + self.gradients[:, None] * self.steps
 
 
 def scan_shapes(
@@ -78,18 +78,18 @@ def scan_shapes(
     norm = STEP_LENGTH * math.sqrt(PAIR_COUNT * np.mean(search.basis.score_scales**2))
     gains, noise = yield from measure_pairs(session, pairs, norm, STEP_LENGTH * noise)
     # The second-order part of a step's gain is -STEP_LENGTH**2 / 2.
-    slopes = gains / STEP_LENGTH + STEP_LENGTH / 2
+    gradients = gains / STEP_LENGTH + STEP_LENGTH / 2
     changes = chart.trips.compute_contrasts(np.array([bases + steps, bases]))
     terms = np.nan_to_num(np.subtract(*changes)) * np.sqrt(chart.weights)
-    slopes = _smooth_slopes(slopes, noise / STEP_LENGTH, terms @ terms.T)
-    return Scan(bases, steps, owners.tolist(), slopes, noise / STEP_LENGTH)
+    gradients = _smooth_gradients(gradients, noise / STEP_LENGTH, terms @ terms.T)
+    return Scan(bases, steps, owners.tolist(), gradients, noise / STEP_LENGTH)
 
 
-def _smooth_slopes(slopes: FloatArray, noise: float, correlations: FloatArray) -> FloatArray:
+def _smooth_gradients(gradients: FloatArray, noise: float, correlations: FloatArray) -> FloatArray:
     """Return the posterior means, if the true slopes are correlated as their terms are."""
-    variance = max(float(np.mean(slopes**2)), 2**2 * noise**2)
-    covariance = variance * (correlations + _OWN_VARIANCE * np.eye(len(slopes)))
+    variance = max(float(np.mean(gradients**2)), 2**2 * noise**2)
+    covariance = variance * (correlations + _OWN_VARIANCE * np.eye(len(gradients)))
     means: FloatArray = covariance @ np.linalg.solve(
-        covariance + noise**2 * np.eye(len(slopes)), slopes
+        covariance + noise**2 * np.eye(len(gradients)), gradients
     )
     return means

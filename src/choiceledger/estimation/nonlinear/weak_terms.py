@@ -62,16 +62,16 @@ def strengthen_weak_terms(
         terms = np.flatnonzero(is_term)[:MAX_TERM_COUNT].tolist()
         scan = yield from scan_shapes(session, atlas, search, terms, _SCAN_NOISE, optimum)
         is_allowed = (np.clip(scan.optima, *utilities.bounds) == scan.optima).all(axis=1)
-        is_own = np.arange(len(scan.slopes)) < len(terms)
-        best = np.argmax(is_allowed * (np.abs(scan.slopes) + is_own * scan.noise))
+        is_own = np.arange(len(scan.gradients)) < len(terms)
+        best = np.argmax(is_allowed * (np.abs(scan.gradients) + is_own * scan.noise))
         # Noise has chosen that shape, so its slope is measured again.
         values = scan.bases[best] + np.outer([-1 / 2, 1 / 2], STEP_LENGTH * scan.steps[best])
         parameters = scales.coordinates.convert_to_parameters(search.point)
         pairs = atlas.compose_parameters(parameters, values[:, None])
         stddev = math.sqrt(np.mean(search.basis.score_scales**2))
-        slope = yield from _measure_significant_slope(session, pairs, stddev)
-        values = scan.bases[best] + slope * scan.steps[best]
-        if not slope or (np.clip(values, *utilities.bounds) != values).any():
+        gradient = yield from _measure_significant_gradient(session, pairs, stddev)
+        values = scan.bases[best] + gradient * scan.steps[best]
+        if not gradient or (np.clip(values, *utilities.bounds) != values).any():
             atlas.is_undetected |= is_inner | is_term
         elif np.isfinite(chart.compute_positions(values)).all():
             # The other terms keep the sizes that a chart needs.
@@ -90,7 +90,7 @@ def flag_undetermined_shapes(
     """Record in atlas the members of each term that is still too small to be charted."""
     chart, basis = atlas.chart, search.basis
     clip_norm = 2 * create_score_block(len(search.point), 1.0, scales.active_fraction).first_knot
-    noise = clip_norm * session.unit_noise / math.sqrt(session.remaining_share)
+    noise = clip_norm * session.unit_noise / math.sqrt(session.remaining_fraction)
     error = math.hypot(noise, session.cohort_size**-0.5) * math.sqrt(np.mean(basis.score_scales**2))
     for is_term, is_inner in _iterate_terms(atlas):
         size = chart.measure_nonlinear_variation(chart.anchor * ~is_term) ** 0.5
@@ -114,7 +114,7 @@ def _iterate_terms(atlas: Atlas) -> Iterator[tuple[Mask, Mask]]:
         yield is_term, is_inner
 
 
-def _measure_significant_slope(
+def _measure_significant_gradient(
     session: FitSession, pairs: FloatArray, stddev: float
 ) -> Procedure[float]:
     """Return the slope along one pair, or 0 if it is still insignificant after a few queries."""

@@ -46,7 +46,7 @@ def differentiate_design(
     """Yield the rows of design that have a weight, in chunks. values are the free parameters."""
     posteriors, all_rows = create_posteriors(model, design), np.flatnonzero(design.weights)
     size = len(model.random_coefficients)
-    effort = SamplingPlan(draw_count, hessian_draw_count)
+    search_plan = SamplingPlan(draw_count, hessian_draw_count)
 
     def evaluate(rows: Indexes, candidates: Array) -> Array:
         selected = posteriors.select_rows(rows)
@@ -56,7 +56,7 @@ def differentiate_design(
         proposals = find_proposals(selected, values, anchor.sigmas, starts, NEWTON_STEP_COUNT)
         _hold_draws_at_edges(selected, values, anchor.sigmas == 0, proposals)
         uniforms = shifts[rows, np.newaxis, 1 : 1 + size], shifts[rows, 0]
-        return integrate_likelihoods(selected, anchor, effort, proposals, *uniforms)[0]
+        return integrate_likelihoods(selected, anchor, search_plan, proposals, *uniforms)[0]
 
     for rows in np.array_split(
         all_rows, 1 + len(all_rows) * len(values) ** 2 // _MAX_ELEMENT_COUNT

@@ -33,7 +33,7 @@ class _Ridge:
     slopes: Array
     sigmas: Array
 
-    def bend_deviations(self, deviations: Array, sign: int) -> None:
+    def convert_from_search(self, deviations: Array, sign: int) -> None:
         """Apply, or with sign -1 undo, a shear of deviations from the mode, of determinant 1."""
         normal_count = self.slopes.shape[1]
         exponents = np.minimum(self.sigmas * deviations[:, normal_count:], _MAX_RIDGE_EXPONENT)
@@ -50,7 +50,7 @@ class _Component:
     def compute_points(self) -> Array:
         points = self.approximation.compute_power(-0.5) @ self.draws
         if self.ridge:
-            self.ridge.bend_deviations(points, 1)
+            self.ridge.convert_from_search(points, 1)
         points += self.approximation.modes[..., None]
         return points
 
@@ -58,7 +58,7 @@ class _Component:
         """Return the logarithm of the density at points times the number of draws."""
         deviations = points - self.approximation.modes[..., None]
         if self.ridge:
-            self.ridge.bend_deviations(deviations, -1)
+            self.ridge.convert_from_search(deviations, -1)
         distances = self.approximation.compute_power(0.5) / _LOGISTIC_SCALE @ deviations
         exponents = np.copysign(distances, -1, out=distances)
         result: Array = exponents.sum(axis=1)

@@ -20,7 +20,7 @@ from choiceledger.estimation.measurement.statistics import FitStatistic
 from choiceledger.estimation.measurement.stencils import Indices
 from choiceledger.estimation.measurement.tails import estimate_mean
 from choiceledger.estimation.nonlinear.comparisons import PAIR_COUNT, measure_pairs
-from choiceledger.estimation.search.ladders import create_null_parameters
+from choiceledger.estimation.search.grids import create_null_parameters
 from choiceledger.estimation.search.optimizer import SearchResult, search_optimum
 from choiceledger.estimation.search.reference_groups import group_terms
 from choiceledger.estimation.search.scaling import Scales, measure_scales
@@ -78,9 +78,9 @@ class ClassStatistics(ResidentStatistics):
 
 
 def measure_model_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
-    """As `measure_scales`. With classes, a ladder changes a coefficient in all of them at once.
+    """As `measure_scales`. With classes, a grid changes a coefficient in all of them at once.
 
-    The ladder of a membership's coefficient also excludes one class. A diary's likelihood is then
+    The grid of a membership's coefficient also excludes one class. A diary's likelihood is then
     the probability of the others, which bends like that of one trip.
     """
     model, mixture = session.model, find_mixture(session.model)
@@ -139,7 +139,7 @@ def measure_model_scales(session: FitSession, task: FitTask) -> Procedure[Scales
         is_logarithmic=mixture.is_class_specific,
         basis=scales.basis * np.sqrt(variance_factors),
         term_groups=group_terms(model, task.continuous_columns),
-        active=scales.active._replace(ladder_indices=np.flatnonzero(~is_membership)),
+        active=scales.active._replace(grid_indices=np.flatnonzero(~is_membership)),
     )
 
 
@@ -159,7 +159,7 @@ def search_classes(
         starts = yield from _choose_starts(session, mixture, scales, given)
     searches = list[SearchResult]()
     for start in starts:
-        limit = session.spent_share + _SPLIT_FRACTION / len(starts)
+        limit = session.spent_fraction + _SPLIT_FRACTION / len(starts)
         searches.append(
             (yield from search_optimum(session, replace(scales, start=start), limit, True))
         )
@@ -171,7 +171,7 @@ def search_classes(
     search = searches[gains.argmax()]
     units = scales.units * np.where(mixture.is_class_specific, _RIDGE_UNIT_FACTOR, 1)
     last = replace(scales, start=search.point, basis=search.basis.axes, units=units)
-    search = yield from search_optimum(session, last, session.spent_share + _LAST_FRACTION, True)
+    search = yield from search_optimum(session, last, session.spent_fraction + _LAST_FRACTION, True)
     point, jacobian = mixture.order_classes(search.point, given, scales.units)
     axes = jacobian @ search.basis.axes
     shares = yield from _measure_shares(session, mixture, scales, session.round_parameters(point))
@@ -235,7 +235,7 @@ def _choose_starts(
         class_model, session.incumbent[sources] + inner_scales.units / 100, None
     )
     search = yield from session.run_converted(
-        search_optimum(inner, inner_scales, session.spent_share + _COMMON_FRACTION, True),
+        search_optimum(inner, inner_scales, session.spent_fraction + _COMMON_FRACTION, True),
         inner,
         lambda plan: _replace_candidates(
             session, plan, mixture.tie_classes(derive_candidates(plan))
@@ -258,7 +258,9 @@ def _measure_shares(
     steps = np.diag(_SHARE_STEP * scales.units)[mixture.owners < 0]
     offsets, count = np.vstack([0 * point, steps, -steps]), len(mixture.class_jacobians)
     norm, target = math.sqrt(len(offsets)), 1 / math.sqrt(session.context.resident_count)
-    fraction = float(np.clip(session.compute_share(norm, target / 2), *_SHARE_BUDGET_LIMITS))
+    fraction = float(
+        np.clip(session.compute_budget_fraction(norm, target / 2), *_SHARE_BUDGET_LIMITS)
+    )
     layer_count = 8 if session.model.weight_column else 1
     block = Block("class_shares", len(offsets) * count, norm, fraction, layer_count)
     releases, _ = yield from session.run_query(FitStatistic((block,)), point + offsets)

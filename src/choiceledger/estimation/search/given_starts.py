@@ -32,8 +32,8 @@ def check_given_start(session: FitSession, scales: Scales) -> Procedure[Scales]:
         return replace(scales, start=scales.default_start)
     points = scales.default_start + np.outer([1, _FRACTION], offset)
     candidates = map(session.round_parameters, scales.coordinates.convert_to_parameters(points))
-    share = session.compute_share(1.0, _GAIN_NOISE)
-    share = min(max(share, session.precision.min_round_share / 2), TUNING.scale_share)
+    share = session.compute_budget_fraction(1.0, _GAIN_NOISE)
+    share = min(max(share, session.precision.min_round_fraction / 2), TUNING.scale_fraction)
     first_knot = scales.trip_count / scales.active_fraction / 4
     block = Block("gains", 2, first_knot, share, SCALAR_LAYER_COUNT)
     releases, _ = yield from session.run_query(FitStatistic((block,)), candidates)

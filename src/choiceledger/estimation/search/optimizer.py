@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
-from choiceledger.estimation.budget.funding import compute_hessian_share
+from choiceledger.estimation.budget.funding import compute_hessian_fraction
 from choiceledger.estimation.budget.schedule import count_estimation_iterations
 from choiceledger.estimation.inference.information import count_information_iterations
 from choiceledger.estimation.measurement.basis import (
@@ -25,7 +25,7 @@ from choiceledger.estimation.measurement.measurements import (
 )
 from choiceledger.estimation.search.newton import measure_log_change
 from choiceledger.estimation.search.scaling import SCALAR_LAYER_COUNT, Scales
-from choiceledger.estimation.search.shrinkage import compute_unit_gauges
+from choiceledger.estimation.search.shrinkage import compute_unit_scaling_matrix
 from choiceledger.estimation.search.surrogate import Surrogate
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
@@ -56,7 +56,7 @@ class SearchResult:
 def search_optimum(
     session: FitSession,
     scales: Scales,
-    max_share: float = TUNING.max_search_share,
+    max_share: float = TUNING.max_search_fraction,
     is_preliminary: bool = False,
 ) -> Procedure[SearchResult]:
     """Run rounds until the next move is short, with a Hessian near the identity.
@@ -72,7 +72,7 @@ def search_optimum(
     hessian_cost = math.inf
     if session.is_resumed:
         # The job has searched already, but this basis is new.
-        max_share = max(max_share, session.spent_share + max_share / 2)
+        max_share = max(max_share, session.spent_fraction + max_share / 2)
     for round_index in itertools.count():
         blocks = _create_blocks(session, scales, basis, distance, round_index)
         if (
@@ -95,7 +95,7 @@ def search_optimum(
         if is_at_rest:
             scales = replace(scales, rough_lowest=np.zeros(size))
         has_arrived = is_at_rest and surrogate.is_whitened and surrogate.origin is measurement
-        is_exhausted = session.spent_share > max_share or not has_spare_iterations(session)
+        is_exhausted = session.spent_fraction > max_share or not has_spare_iterations(session)
         # In a first basis that is far too short, every move is short.
         if is_preliminary and (has_arrived or is_exhausted or (is_short and round_index > 1)):
             return SearchResult(point, basis)
@@ -118,27 +118,29 @@ def _create_blocks(
     session: FitSession, scales: Scales, basis: WhiteningBasis, distance: float, round_index: int
 ) -> list[Block]:
     """distance is the move's. The gradient after a long one is large, so it needs little budget."""
-    size, least_share = len(basis.axes), session.precision.min_round_share / 4
+    size, least_share = len(basis.axes), session.precision.min_round_fraction / 4
     # A search that takes longer than usual is held back by noise.
     least_share *= 2.0 ** min(max(round_index - _USUAL_ROUND_COUNT, 0), 32)
     clip_norm = 2 * create_score_block(size, 1.0, scales.active_fraction).first_knot
     least_noise = 10 * session.precision.noise_ratio / math.sqrt(session.context.resident_count)
     noise = TUNING.move_noise_ratio * min(distance, 1) + least_noise
-    score_share = session.compute_share(clip_norm, noise)
-    hessian_share = compute_hessian_share(session, size, basis.hessian_norm)
+    score_fraction = session.compute_budget_fraction(clip_norm, noise)
+    hessian_fraction = compute_hessian_fraction(session, size, basis.hessian_norm)
     if distance < TUNING.search_tolerance:
         # This Hessian may be the last. If it can be precise, it then serves the estimation.
-        last_share = hessian_share * TUNING.last_hessian_ratio
-        hessian_share = last_share if last_share < 2 * TUNING.max_move_share else 3 * hessian_share
-    shares = np.clip([score_share, hessian_share], least_share, TUNING.max_move_share)
-    score_share, hessian_share = shares.tolist()
-    scalar_share = TUNING.scalar_share * hessian_share
-    hessian = create_hessian_block(basis, hessian_share)
+        last_share = hessian_fraction * TUNING.last_hessian_ratio
+        hessian_fraction = (
+            last_share if last_share < 2 * TUNING.max_move_fraction else 3 * hessian_fraction
+        )
+    shares = np.clip([score_fraction, hessian_fraction], least_share, TUNING.max_move_fraction)
+    score_fraction, hessian_fraction = shares.tolist()
+    scalar_fraction = TUNING.scalar_fraction * hessian_fraction
+    hessian = create_hessian_block(basis, hessian_fraction)
     return [
-        create_score_block(size, score_share, scales.active_fraction),
+        create_score_block(size, score_fraction, scales.active_fraction),
         hessian,
-        Block("hessian_norm", 1, 4 * hessian.first_knot, scalar_share),
-        Block("score_squared_norm", 1, size / 4, scalar_share, SCALAR_LAYER_COUNT - 1),
+        Block("hessian_norm", 1, 4 * hessian.first_knot, scalar_fraction),
+        Block("score_squared_norm", 1, size / 4, scalar_fraction, SCALAR_LAYER_COUNT - 1),
     ]
 
 
@@ -149,7 +151,7 @@ def _fund_last_hessian(session: FitSession, block: Block, unit_cost: float) -> B
     the share at which the previous one would have had a relative error of 1.
     """
     share = unit_cost / max(session.precision.hessian_error / 3, 1e-9) ** 2
-    is_affordable = block.cost < share < TUNING.max_last_hessian_share
+    is_affordable = block.cost < share < TUNING.max_last_hessian_fraction
     return msgspec.structs.replace(block, cost=share) if is_affordable else block
 
 
@@ -161,7 +163,7 @@ def _use_spare_iterations(
     move_count = int(max(spare_count, 0) // MAX_QUERIES_IN_FLIGHT) if spare_count < math.inf else 0
     for _ in range(move_count):
         point, basis = surrogate.propose_point(is_shrunk=False), surrogate.basis
-        share = TUNING.spare_share / move_count
+        share = TUNING.spare_fraction / move_count
         blocks = [create_score_block(len(point), share, scales.active_fraction)]
         measurement = yield from measure_move(
             session, scales, point, basis, blocks, MAX_QUERIES_IN_FLIGHT, _DRAW_COUNT
@@ -172,7 +174,9 @@ def _use_spare_iterations(
 
 def _is_short(scales: Scales, basis: WhiteningBasis, step: FloatArray) -> bool:
     """A weakly determined parameter can change its curvature within a short whitened step."""
-    changes = compute_unit_gauges(scales, basis, np.eye(len(step))) @ basis.convert_step(step)
+    changes = compute_unit_scaling_matrix(scales, basis, np.eye(len(step))) @ basis.convert_step(
+        step
+    )
     return (
         basis.measure_distance(step) < TUNING.search_tolerance
         and np.abs(changes).max() < 2 * TUNING.max_drift

@@ -33,7 +33,7 @@ def run_plain_annealing(session: FitSession, scales: Scales) -> Procedure[Estima
         offsets = session.generator.normal(0, radius / math.sqrt(size), (_MOVE_COUNT, size))
         points = np.clip(point + offsets @ scales.basis.T, *limits)
         moves = scales.coordinates.convert_to_parameters(points)
-        share = session.remaining_share / (step_count - step)
+        share = session.remaining_fraction / (step_count - step)
         block = Block("gains", _MOVE_COUNT, 2 * radius * math.sqrt(_MOVE_COUNT), share)
         _, result = yield from session.run_query(
             FitStatistic((block,)),

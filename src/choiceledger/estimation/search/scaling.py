@@ -14,12 +14,12 @@ from choiceledger.estimation.measurement.statistics import FitStatistic
 from choiceledger.estimation.measurement.stencils import Indices
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.search.coordinates import Coordinates
-from choiceledger.estimation.search.ladders import (
-    SHORT_LADDER_LENGTH,
+from choiceledger.estimation.search.grids import (
+    SHORT_GRID_LENGTH,
     compute_peak_threshold,
     find_integrated_names,
+    measure_geometric_grids,
     measure_hidden_units,
-    measure_ladders,
 )
 from choiceledger.estimation.search.reference_groups import TermGroups, group_terms
 from choiceledger.estimation.session import FitSession, Procedure
@@ -101,7 +101,7 @@ class Scales:
         lowest[indices] = np.maximum(lowest, floors)[indices]
         return lowest
 
-    def straighten_coordinates(
+    def convert_to_search(
         self, point: FloatArray, basis: WhiteningBasis
     ) -> "tuple[Scales, FloatArray, WhiteningBasis]":
         """Return scales in whose coordinates a mixed logit's ridges are straight around point.
@@ -221,7 +221,7 @@ def create_unusable_block(share: float) -> Block:
 
 
 def _create_weight_block(first_knot: float) -> Block:
-    return Block("weight", 1, first_knot, TUNING.min_round_share, SCALAR_LAYER_COUNT)
+    return Block("weight", 1, first_knot, TUNING.min_round_fraction, SCALAR_LAYER_COUNT)
 
 
 def _measure_mean_weight(
@@ -242,13 +242,13 @@ def _measure_mean_weight(
 def _measure_attributes(
     session: FitSession,
 ) -> Procedure[tuple[FloatArray, FloatArray, Mask, dict[str, Release], Indices]]:
-    """Climb short ladders, and then long ones for the attributes that those did not find.
+    """Climb short grids, and then long ones for the attributes that those did not find.
 
     Returns:
         Per parameter, its attribute's standard deviation; the fraction of residents who have it,
         in one row relative to the median attribute and in one relative to the common attributes;
         and whether it is rare. Also the releases that describe the diaries' lengths, and the
-        parameters that had a ladder.
+        parameters that had a grid.
     """
     model, names = session.model, session.model.parameter_names
     # A standard deviation has the attribute of its coefficient's location, if that is free.
@@ -262,30 +262,32 @@ def _measure_attributes(
     probed, positions = np.unique(owners, return_inverse=True)
     size = len(probed)
     # This is enough to find every attribute that is not rare.
-    share = session.compute_share(math.sqrt(size), 1 / (size * compute_peak_threshold(1.0)))
-    share = min(max(share, TUNING.min_round_share / 2), TUNING.scale_share)
+    share = session.compute_budget_fraction(
+        math.sqrt(size), 1 / (size * compute_peak_threshold(1.0))
+    )
+    share = min(max(share, TUNING.min_round_fraction / 2), TUNING.scale_fraction)
     is_deciding = compute_budget_deficit(session, trip_count=1) > 1
-    count_share = DECIDING_COUNT_SHARE if is_deciding else share * TUNING.scalar_share
+    count_share = DECIDING_COUNT_SHARE if is_deciding else share * TUNING.scalar_fraction
     blocks = [
         Block("trip_count", 1, 1.0, count_share, SCALAR_LAYER_COUNT),
-        Block("is_active", 1, 1.0, share * TUNING.scalar_share),
-        create_unusable_block(share * TUNING.scalar_share),
+        Block("is_active", 1, 1.0, share * TUNING.scalar_fraction),
+        create_unusable_block(share * TUNING.scalar_fraction),
     ]
     if model.weight_column:
         first_knot = model.max_weight / 2 ** (SCALAR_LAYER_COUNT - 1)
         blocks.append(_create_weight_block(first_knot))
-    stddevs, masses, releases = yield from measure_ladders(
-        session, probed, SHORT_LADDER_LENGTH, share, blocks
+    stddevs, masses, releases = yield from measure_geometric_grids(
+        session, probed, SHORT_GRID_LENGTH, share, blocks
     )
     # Most attributes may be dummies of small groups.
     medians = np.median(masses), np.median(masses[2 * masses >= masses.max()])
     fractions = np.minimum([masses / median for median in medians], 1)
     if (is_hidden := np.isnan(stddevs)).any():
         stddevs[is_hidden], masses = yield from measure_hidden_units(session, probed[is_hidden])
-        # Three ladders share a resident's vector, so each has about half of a unit mass.
+        # Three grids share a resident's vector, so each has about half of a unit mass.
         fractions[:, is_hidden] = np.minimum(2 * masses, 1)
     is_rare = np.isnan(stddevs) | (fractions[0] * len(names) < 1)
-    # All trips of a diary share a draw, so they bend a random coefficient's ladder together.
+    # All trips of a diary share a draw, so they bend a random coefficient's grid together.
     is_integrated = np.isin(names, find_integrated_names(model))[probed]
     stddevs /= max(*estimate_scalar(releases["trip_count"]), 1) ** (is_integrated / 2)
     return (

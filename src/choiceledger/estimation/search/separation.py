@@ -53,7 +53,7 @@ def find_separated_parameters(
         is_open = is_unopposed & (p_values <= _MAX_OPEN_P_VALUE) & ~is_wide
         if count == 0 or (is_last and not is_open.any()):
             break
-        share = SEPARATION_QUERY_SHARES[index] * session.remaining_share
+        share = SEPARATION_QUERY_SHARES[index] * session.remaining_fraction
         statistic = FitStatistic(
             (Block("positive_gains", count, math.sqrt(count) / 2, share),),
             gain_penalties=tuple(penalties[is_unopposed]),
@@ -95,7 +95,7 @@ def _measure_finite_limits(
     # The spare candidates only complete the iteration.
     changes[paths.size :] *= np.linspace(0.99, 0.9, len(changes) - paths.size)[:, None]
     lengths = np.abs(ends - values) / (_PATH_STEP_COUNT * scales.units[indices])
-    share = _LIMIT_QUERY_SHARE * session.remaining_share
+    share = _LIMIT_QUERY_SHARE * session.remaining_fraction
     block = Block("slopes", paths.size, math.sqrt(_PATH_STEP_COUNT), share)
     statistic = FitStatistic((block,), step_lengths=tuple(lengths.tolist()))
     releases, _ = yield from session.run_query(statistic, session.incumbent + changes)

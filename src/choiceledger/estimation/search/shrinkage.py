@@ -19,13 +19,13 @@ from choiceledger.queries.radial_code import FloatArray
 _NEST_UNIT = 0.3
 
 
-def compute_unit_gauges(
+def compute_unit_scaling_matrix(
     scales: Scales, basis: WhiteningBasis, negative_hessian: FloatArray
 ) -> FloatArray:
     """Return `Nonlinearity.gauges`, in which the coefficients cannot cancel a nest's change."""
-    gauges = describe_nonlinearity(scales, basis, negative_hessian).gauges
-    gauges[scales.is_nest] = basis.axes[scales.is_nest] / _NEST_UNIT
-    return gauges
+    scaling_matrix = describe_nonlinearity(scales, basis, negative_hessian).scaling_matrix
+    scaling_matrix[scales.is_nest] = basis.axes[scales.is_nest] / _NEST_UNIT
+    return scaling_matrix
 
 
 def shrink_gradient(
@@ -46,7 +46,7 @@ def shrink_gradient(
     inverse, size = np.linalg.inv(negative_hessian), len(gradient)
     precision = np.linalg.inv(covariance)
     signal_ratio = max(float(gradient @ precision @ gradient) / size - 1, min_signal_ratio)
-    changes = compute_unit_gauges(scales, basis, negative_hessian) @ inverse / unit_count
+    changes = compute_unit_scaling_matrix(scales, basis, negative_hessian) @ inverse / unit_count
     prior_precision = inverse * np.vdot(precision, negative_hessian) / (size * signal_ratio)
     prior_precision += changes.T @ changes
     return np.linalg.solve(np.eye(size) + covariance @ prior_precision, gradient)

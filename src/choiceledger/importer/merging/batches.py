@@ -47,10 +47,10 @@ def derive_batch_names(paths: Sequence[Path]) -> list[str]:
     names = [check_batch_name(derive_batch_name(path)) for path in paths]
     paths_by_key = collections.defaultdict[str, dict[Path, Path]](dict)
     for name, path in zip(names, paths, strict=True):
-        (namesakes := paths_by_key[compute_batch_key(name)])[path.resolve()] = path
-        if len(namesakes) > 1:
+        (conflicts := paths_by_key[compute_batch_key(name)])[path.resolve()] = path
+        if len(conflicts) > 1:
             raise InputError(
-                f"{' and '.join(map(str, namesakes.values()))} would both be the batch {name!r}; "
+                f"{' and '.join(map(str, conflicts.values()))} would both be the batch {name!r}; "
                 "rename one, or import each with --batch NAME"
             )
     return names

@@ -17,7 +17,7 @@ from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import write_file_atomically
 
 _SEED_BYTES = 32
-_NAMESAKE_REMEDY = (
+_ID_CONFLICT_REMEDY = (
     "may be another person's; residents whose identifiers this node uses need a node of their own"
 )
 
@@ -91,12 +91,12 @@ def merge_residents(
         if row.public_key not in (None, enrolled_keys.get(row.resident_id, row.public_key)):
             raise InputError(
                 f"resident {row.resident_id!r} is enrolled with another public_key, so the row "
-                f"{_NAMESAKE_REMEDY}. If it is the same person, leave public_key empty"
+                f"{_ID_CONFLICT_REMEDY}. If it is the same person, leave public_key empty"
             )
         if previous and row.public_key not in (None, previous.public_key) and not replace_keys:
             raise InputError(
                 f"resident {row.resident_id!r} is stored with another public_key, so the row "
-                f"{_NAMESAKE_REMEDY}. Only to restore this node's own saved keys after a lost "
+                f"{_ID_CONFLICT_REMEDY}. Only to restore this node's own saved keys after a lost "
                 "disk, import all files with --replace"
             )
         public_key = enrolled_keys.get(row.resident_id) or row.public_key

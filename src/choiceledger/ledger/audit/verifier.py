@@ -193,7 +193,7 @@ def verify_export(
         entry_count=replay.head.index,
         effective_entry_counts=dict(counts),
         rejected_entry_count=replay.rejected_entry_count,
-        vouch_count=state.vouch_count,
+        vouch_count=state.recovery_count,
         node_count=len(state.registry.nodes),
         resident_count=len(state.consent),
         cohort_count=counts[entries.CohortSealed.__name__],

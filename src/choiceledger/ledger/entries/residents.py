@@ -76,21 +76,21 @@ class AllowancesIncreased(Record, frozen=True):
 
 
 class CommittedChange(Part, frozen=True):
-    """A resident's request that took effect at index of the log with vouch_number."""
+    """A resident's request that took effect at index of the log with recovery_number."""
 
-    vouch_number: Count
+    recovery_number: Count
     index: Count
     request: ResidentSigned
 
     @property
     def position(self) -> tuple[int, int]:
-        return self.vouch_number, self.index
+        return self.recovery_number, self.index
 
 
 class IssuedLink(Part, frozen=True):
-    """A LinkReplaced that took effect at index of the log with vouch_number."""
+    """A LinkReplaced that took effect at index of the log with recovery_number."""
 
-    vouch_number: Count
+    recovery_number: Count
     index: Count
     public_key: PublicKey
     node_name: Label

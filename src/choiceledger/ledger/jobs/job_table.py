@@ -254,9 +254,9 @@ class JobTable:
             job.reason = "applying the changed outage rules"
         if not entry.keeps_hold:  # Otherwise `job continue` may follow, and needs those nodes.
             job.missing_nodes = BitMap()
-        if job.is_held and not entry.keeps_hold:
+        if job.requires_manual_resume and not entry.keeps_hold:
             # The time of the hold does not count toward the job's expiry.
-            job.is_held, job.paused_at_ms = False, None
+            job.requires_manual_resume, job.paused_at_ms = False, None
             if not job.is_queued and job.state is JobState.PAUSED:
                 job.reason = "continuing after the restore"
         if job.deficit_rho_units and not entry.keeps_hold:

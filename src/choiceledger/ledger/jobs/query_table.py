@@ -252,7 +252,7 @@ class QueryTable:
             self._jobs.discard_queries(job)
 
     def _is_held(self, job: Job) -> bool:
-        return job.is_held
+        return job.requires_manual_resume
 
     def _has_paid_query(self, job: Job) -> bool:
         return bool(job.query and job.query.seal)

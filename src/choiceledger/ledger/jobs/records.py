@@ -162,7 +162,7 @@ class Query:
         session_indices: each node's session index, or 0 for a node without a session.
         operator_keys: the keys to which those sessions are sealed.
         outage_limit_percent: the job's limit at index.
-        vouch_index: that of the first vouch after the seal, or 0.
+        recovery_index: that of the first vouch after the seal, or 0.
         changed_count: that of the job's population at index.
     """
 
@@ -176,7 +176,7 @@ class Query:
     operator_keys: dict[str, bytes]
     outage_limit_percent: int
     seal: Seal | None = None
-    vouch_index: int = 0
+    recovery_index: int = 0
     changed_count: int = 0
 
     @property
@@ -206,7 +206,7 @@ class Job:
         missing_nodes: the nodes for which the job is paused.
         outage_started_ms: the time of the first such pause since a seal was within the tolerance.
         outage_limits_index, pause_index: of the latest OutageLimitsSet and JobPaused, or 0.
-        is_held: it was restored from a backup, and the leader waits for its researcher.
+        requires_manual_resume: it was restored from a backup, and waits for its researcher.
         budget_change_rho_units: the job's budget less that of its submission.
         deficit_rho_units: the cost of void queries that have left too little of the budget, or 0.
             The job waits until its researcher adds that to the budget.
@@ -245,7 +245,7 @@ class Job:
     coverage: Coverage = field(default_factory=Coverage)
     outage_limits_index: int = 0
     pause_index: int = 0
-    is_held: bool = False
+    requires_manual_resume: bool = False
     population: Population = field(default_factory=Population)
     budget_change_rho_units: int = 0
     deficit_rho_units: int = 0
@@ -289,7 +289,7 @@ class Job:
     @property
     def has_unenforced_hold(self) -> bool:
         """Whether the job is held, and a leader of its own release would ignore that."""
-        return self.is_held and not self.rules.records_rollbacks
+        return self.requires_manual_resume and not self.rules.records_rollbacks
 
     @property
     def has_ambiguous_seal(self) -> bool:
@@ -301,8 +301,12 @@ class Job:
         """
         return bool(
             self.query
-            and self.query.vouch_index
-            and (self.query.entry.plan.is_search or self.format_version < 5 or self.is_held)
+            and self.query.recovery_index
+            and (
+                self.query.entry.plan.is_search
+                or self.format_version < 5
+                or self.requires_manual_resume
+            )
         )
 
     @property

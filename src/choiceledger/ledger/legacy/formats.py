@@ -34,7 +34,7 @@ class FormatRules:
         has_fixed_folding: names are compared as in Unicode 14, instead of by the interpreter.
         records_erasures: nodes report the diaries that they have erased.
         moves_residents: a node can take over a revoked node's residents, with their records.
-        keeps_seals_at_vouch: a vouch ends no sealed query.
+        keeps_seals_at_recovery: a vouch ends no sealed query.
         finishes_sealed_queries: a lack of eligible residents ends no sealed query.
         records_rollbacks: the leader records a node's proof that a vouch has lost entries.
         has_decision_digest: the state has a digest of its decisions, which operators compare.
@@ -65,7 +65,7 @@ class FormatRules:
     has_fixed_folding: bool = True
     records_erasures: bool = True
     moves_residents: bool = True
-    keeps_seals_at_vouch: bool = True
+    keeps_seals_at_recovery: bool = True
     finishes_sealed_queries: bool = True
     records_rollbacks: bool = True
     has_decision_digest: bool = True
@@ -90,7 +90,7 @@ _FORMAT_3 = replace(
     has_fixed_folding=False,
     records_erasures=False,
     moves_residents=False,
-    keeps_seals_at_vouch=False,
+    keeps_seals_at_recovery=False,
     finishes_sealed_queries=False,
     records_rollbacks=False,
     has_decision_digest=False,

@@ -70,7 +70,7 @@ class LegacyQueue(JobQueue):
 
 class LegacyQueryTable(QueryTable):
     def _is_held(self, job: Job) -> bool:
-        return job.is_held and job.rules.records_rollbacks
+        return job.requires_manual_resume and job.rules.records_rollbacks
 
     def _has_paid_query(self, job: Job) -> bool:
         return job.rules.finishes_sealed_queries and super()._has_paid_query(job)

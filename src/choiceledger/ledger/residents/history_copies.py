@@ -32,14 +32,14 @@ class HistoryCopy:
     """It holds nothing that depends on a diary's values.
 
     Attributes:
-        vouch_number: that of the ledger that the copy follows, which has merged all earlier parts.
+        recovery_number: that of the copy's ledger, which has merged all earlier parts.
         rows, known_index: the copy is complete for these residents of that ledger, to this index.
         charges: by vouch number, the spending of public_keys. A column may be shorter.
         changes: by key, a history without charges.
     """
 
     genesis_hash: bytes
-    vouch_number: int = 0
+    recovery_number: int = 0
     rows: BitMap = field(default_factory=BitMap)
     known_index: int = 0
     public_keys: list[bytes] = field(default_factory=list)
@@ -50,8 +50,8 @@ class HistoryCopy:
         """Yield the history of each resident who has a charge or a change."""
         for position, public_key in enumerate(self.public_keys):
             charges = {
-                vouch_number: int(column[position])
-                for vouch_number, column in self.charges.items()
+                recovery_number: int(column[position])
+                for recovery_number, column in self.charges.items()
                 if position < len(column) and column[position]
             }
             if changes := self.changes.get(public_key):

@@ -44,7 +44,7 @@ class HistoryTable:
     """Call attach_tables() before anything else.
 
     Attributes:
-        vouch_indices: by vouch number, the log index of each vouch, in ascending order.
+        recovery_indices: by vouch number, the log index of each vouch, in ascending order.
         earlier_charges: by vouch number before the current one, each resident's spending under it.
             A column may be shorter than the consent table.
         returned_charges: the part of each resident's spending that no seal in this log shows.
@@ -55,7 +55,7 @@ class HistoryTable:
         last_merge_index: the log index at which earlier_charges last changed.
     """
 
-    vouch_indices: dict[int, int] = field(default_factory=lambda: {0: 0})
+    recovery_indices: dict[int, int] = field(default_factory=lambda: {0: 0})
     earlier_charges: dict[int, NDArray[np.int64]] = field(default_factory=dict)
     returned_charges: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
     returned_changes: dict[bytes, dict[RequestKey, CommittedChange]] = field(default_factory=dict)
@@ -73,14 +73,14 @@ class HistoryTable:
         self._request_indices = request_indices
 
     @property
-    def vouch_number(self) -> int:
-        return next(reversed(self.vouch_indices))
+    def recovery_number(self) -> int:
+        return next(reversed(self.recovery_indices))
 
-    def record_vouch(self, vouch_number: int, index: int) -> None:
-        charges = self.compute_charges(np.arange(len(self._consent)))[self.vouch_number]
+    def record_forced_recovery(self, recovery_number: int, index: int) -> None:
+        charges = self.compute_charges(np.arange(len(self._consent)))[self.recovery_number]
         if charges.any():
-            self.earlier_charges[self.vouch_number] = charges
-        self.vouch_indices[vouch_number] = self.last_merge_index = index
+            self.earlier_charges[self.recovery_number] = charges
+        self.recovery_indices[recovery_number] = self.last_merge_index = index
 
     def record_change(self, public_key: bytes, index: int) -> None:
         if (row := self._consent.find_resident(public_key)) is not None:
@@ -93,7 +93,7 @@ class HistoryTable:
         if self._consent.find_resident(statement.public_key) is None:
             is_revoked = bool(self._consent["is_revoked"][row])
             details = statement.public_key, node_name, statement.time_ms, is_revoked
-            self._add_link(row, IssuedLink(self.vouch_number, index, *details), index)
+            self._add_link(row, IssuedLink(self.recovery_number, index, *details), index)
 
     def record_enrolment(self, public_keys: Iterable[bytes], index: int) -> None:
         """Apply what preceded the enrolment of public_keys."""
@@ -106,7 +106,9 @@ class HistoryTable:
     def compute_charges(self, rows: NDArray[np.intp]) -> dict[int, NDArray[np.int64]]:
         """Return the spending of rows by vouch number."""
         charges = {key: _gather(column, rows) for key, column in self.earlier_charges.items()}
-        return charges | {self.vouch_number: self._consent["spent"][rows] - sum(charges.values())}
+        return charges | {
+            self.recovery_number: self._consent["spent"][rows] - sum(charges.values())
+        }
 
     def get_returned_charge(self, row: int) -> int:
         return _get_value(self.returned_charges, row)
@@ -132,7 +134,7 @@ class HistoryTable:
                 return returned[key]
             signed = entries.decode_entry(read_entry(index).payload)
             assert isinstance(signed, entries.ResidentSigned), f"entry {index} is no rule change"
-            return CommittedChange(self._find_vouch_number(index), index, signed)
+            return CommittedChange(self._find_recovery_number(index), index, signed)
 
         if (row := self._consent.find_resident(public_key)) is None:
             return ResidentHistory(public_key, {}, revocation=read_change(entries.Revocation))
@@ -177,7 +179,7 @@ class HistoryTable:
                 self.unenrolled_histories.setdefault(history.public_key, []).append(history)
 
     def _lacks_link(self, link: IssuedLink) -> bool:
-        is_earlier = link.vouch_number < self.vouch_number
+        is_earlier = link.recovery_number < self.recovery_number
         return is_earlier and self._consent.find_resident(link.public_key) is None
 
     def _add_link(self, row: int, link: IssuedLink, index: int) -> None:
@@ -195,24 +197,24 @@ class HistoryTable:
         return self._registry.nodes[int(self._consent["node_index"][row])]
 
     def _lacks_erasure(self, row: int, history: ResidentHistory) -> bool:
-        is_applicable = history.is_erased and self.vouch_number > 0
+        is_applicable = history.is_erased and self.recovery_number > 0
         return is_applicable and row not in self._get_node(row).erased_indices
 
     def _find_missing_charges(self, row: int, history: ResidentHistory) -> dict[int, int]:
         """The log of the current vouch number is complete, so its charges are never missing."""
         missing = {}
-        for vouch_number, total in history.charges.items():
-            known = _get_value(self.earlier_charges.get(vouch_number, ()), row)
-            if vouch_number < self.vouch_number and total > known:
-                missing[vouch_number] = total - known
+        for recovery_number, total in history.charges.items():
+            known = _get_value(self.earlier_charges.get(recovery_number, ()), row)
+            if recovery_number < self.recovery_number and total > known:
+                missing[recovery_number] = total - known
         return missing
 
     def _merge_charges(self, row: int, history: ResidentHistory, index: int) -> None:
         spent = self._consent["spent"]
-        for vouch_number, missing in sorted(self._find_missing_charges(row, history).items()):
+        for recovery_number, missing in sorted(self._find_missing_charges(row, history).items()):
             charge = min(missing, max(0, MAX_ALLOWANCE_RHO_UNITS - int(spent[row])))
-            column = self.earlier_charges.get(vouch_number, np.zeros(0, np.int64))
-            column = self.earlier_charges[vouch_number] = self._extend_column(column)
+            column = self.earlier_charges.get(recovery_number, np.zeros(0, np.int64))
+            column = self.earlier_charges[recovery_number] = self._extend_column(column)
             self.returned_charges = self._extend_column(self.returned_charges)
             for totals in (column, self.returned_charges):
                 totals[row] += charge
@@ -228,12 +230,12 @@ class HistoryTable:
             return None, None
         returned = self.returned_changes.get(history.public_key, {})
         positions = {
-            key: returned[key].position if key in returned else (self._find_vouch_number(at), at)
+            key: returned[key].position if key in returned else (self._find_recovery_number(at), at)
             for key, at in self._request_indices.get(history.public_key, {}).items()
         }
 
         def is_unknown(change: CommittedChange) -> bool:
-            is_earlier = change.vouch_number < self.vouch_number
+            is_earlier = change.recovery_number < self.recovery_number
             return is_earlier and identify_change(change.request) not in positions
 
         if grant and not (
@@ -248,7 +250,7 @@ class HistoryTable:
         if revocation and not (
             is_unknown(revocation)
             and not any(
-                key[0] == _GRANT and number == revocation.vouch_number and at > revocation.index
+                key[0] == _GRANT and number == revocation.recovery_number and at > revocation.index
                 for key, (number, at) in positions.items()
             )
         ):
@@ -272,8 +274,8 @@ class HistoryTable:
             consent["version"][row] = max(consent["version"][row] + 1, history.version)
             self.record_change(public_key, index)
 
-    def _find_vouch_number(self, index: int) -> int:
-        return max(number for number, start in self.vouch_indices.items() if start <= index)
+    def _find_recovery_number(self, index: int) -> int:
+        return max(number for number, start in self.recovery_indices.items() if start <= index)
 
     def _extend_column(self, column: NDArray[np.int64]) -> NDArray[np.int64]:
         row_count = len(self._consent)

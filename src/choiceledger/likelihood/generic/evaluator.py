@@ -105,18 +105,18 @@ class GenericLikelihood:
     ) -> Array:
         anchors = [anchor for anchor, _ in groups]
         proposals = self._find_proposals(anchors, rows)
-        efforts = self._count_draws(anchors[0], rows, draw_count)
-        efforts[:, 1] = efforts[:, 1] if needs_second_order else 1
+        sampling_plans = self._count_draws(anchors[0], rows, draw_count)
+        sampling_plans[:, 1] = sampling_plans[:, 1] if needs_second_order else 1
         uniforms = self._generator.random((len(rows), 2 + self._retained_shifts.shape[1]))
         shifts = np.stack([self._retained_shifts[rows], uniforms[:, 2:]], axis=1)
         values = np.empty((len(rows), sum(len(indexes) for _, indexes in groups)))
         lattice_weights = np.empty((len(groups), len(rows), 2))
-        for effort in set(map(SamplingPlan._make, efforts.tolist())):
-            members = np.flatnonzero((efforts == effort).all(axis=1))
+        for sampling_plan in set(map(SamplingPlan._make, sampling_plans.tolist())):
+            members = np.flatnonzero((sampling_plans == sampling_plan).all(axis=1))
             posteriors = self._posteriors.select_rows(rows[members])
             for index, (anchor, indexes) in enumerate(groups):
                 arguments = proposals[members, index], shifts[members], uniforms[members, 0]
-                results = integrate_likelihoods(posteriors, anchor, effort, *arguments)
+                results = integrate_likelihoods(posteriors, anchor, sampling_plan, *arguments)
                 values[members[:, np.newaxis], indexes], lattice_weights[index, members] = results
         is_retained = uniforms[:, 1:2] < lattice_weights[0, :, :1]
         retained = np.where(is_retained, shifts[:, 0], shifts[:, 1])

@@ -59,7 +59,7 @@ def describe_anchor(model: Model, candidates: Array) -> Anchor:
 def integrate_likelihoods(
     posteriors: Posteriors,
     anchor: Anchor,
-    effort: SamplingPlan,
+    sampling_plan: SamplingPlan,
     proposals: Proposals,
     shifts: Array,
     uniforms: Array,
@@ -79,7 +79,7 @@ def integrate_likelihoods(
             fields[name][rows].astype(np.float64) for name in fields.dtype.names or ()
         )
         modes = [item[:, : count_modes(anchor.sigmas)].swapaxes(0, 1) for item in modes]
-        points, log_intensities = create_draws(shifts[rows], effort.draw_count, *modes)
+        points, log_intensities = create_draws(shifts[rows], sampling_plan.draw_count, *modes)
         if probe_count:
             values = selected.differentiate_densities(anchor.candidate, points)
         else:
@@ -90,11 +90,13 @@ def integrate_likelihoods(
         if probe_count:
             sample = Sample(points, values, weights, log_weights, covariances, cross_derivatives)
             results[:, 1:] += compute_differences(
-                selected, anchor.probes, sample, effort.subsample_size, uniforms[rows]
+                selected, anchor.probes, sample, sampling_plan.subsample_size, uniforms[rows]
             )
         return results, weights.reshape(len(points), 2, shifts.shape[1], -1).sum(axis=(1, 3))
 
-    row_size = max(change_count, effort.subsample_size) * max(effort.draw_count, probe_count)
+    row_size = max(change_count, sampling_plan.subsample_size) * max(
+        sampling_plan.draw_count, probe_count
+    )
     count = max(_MAX_ELEMENT_COUNT // row_size, 1)
     chunks = [integrate_rows(slice(start, start + count)) for start in range(0, len(shifts), count)]
     log_likelihoods, lattice_weights = map(np.concatenate, zip(*chunks, strict=True))

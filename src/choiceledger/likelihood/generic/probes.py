@@ -157,13 +157,15 @@ def _correct_motion(
     of the random coefficients is normal.
     """
     size, count = sample.points.shape[1], len(probes.is_shifting)
-    motions = velocities[:, probes.columns - 1] * (probes.columns > 0)[:, np.newaxis]
+    draw_velocities = velocities[:, probes.columns - 1] * (probes.columns > 0)[:, np.newaxis]
     gradients = (sample.values[:, 1 : 1 + size] + sample.points) * excesses
     weighted = factors * excesses
     # The quadratic form of the entries' changes and all changes.
-    matrices, slopes = velocities[:, probes.rows], motions[..., count:]
+    matrices, slopes = velocities[:, probes.rows], draw_velocities[..., count:]
     matrices[..., :count] *= weighted.sum(axis=2, keepdims=True)
-    matrices[..., :count] += motions[..., :count] * gradients.sum(axis=2)[:, probes.rows, None]
+    matrices[..., :count] += (
+        draw_velocities[..., :count] * gradients.sum(axis=2)[:, probes.rows, None]
+    )
     matrices[..., count:] *= weighted @ factors.mT / 2
     matrices[..., count:] += slopes * ((gradients @ factors.mT)[:, probes.rows] - slopes.mT / 2)
     values = _apply_changes(matrices, probes.changes) + np.einsum("nee->ne", slopes)[..., None]

@@ -24,7 +24,7 @@ from choiceledger.likelihood.kernel.hessian import (
 from choiceledger.likelihood.kernel.laplace import Mode
 from choiceledger.likelihood.kernel.motion import (
     add_motion_score,
-    compute_motions,
+    compute_draw_velocities,
     compute_probe_coordinates,
 )
 from choiceledger.likelihood.kernel.packs import Pack
@@ -60,14 +60,16 @@ def evaluate_probes(
     """Return each probe's log-likelihood minus the anchor's, and then each pair's."""
     arena, random_count = pack.arena, len(mode.gradient)
     probe_count, direction_count = len(probes.loadings) - 2 * random_count, probes.loadings.shape[1]
-    motions = compute_motions(arena, posterior, mode)
-    draws = select_draws(arena, posterior, sample, motions, subsample_size, uniform)
-    no_draws = select_draws(arena, posterior, sample, motions, np.int64(0), uniform)
+    draw_velocities = compute_draw_velocities(arena, posterior, mode)
+    draws = select_draws(arena, posterior, sample, draw_velocities, subsample_size, uniform)
+    no_draws = select_draws(arena, posterior, sample, draw_velocities, np.int64(0), uniform)
     means = sample.mean_probabilities
     average_probabilities(arena, posterior, draws.points, draws.weights, means[1])
     sums = sum_trips(pack, posterior, probes, means, mode.point, no_draws)
-    coordinates = compute_probe_coordinates(arena, posterior, mode, motions, probes, sums.couplings)
-    score = compute_mean_score(arena, posterior, sample, motions, sums.residuals[0])
+    coordinates = compute_probe_coordinates(
+        arena, posterior, mode, draw_velocities, probes, sums.couplings
+    )
+    score = compute_mean_score(arena, posterior, sample, draw_velocities, sums.residuals[0])
     shifts = slice_columns(coordinates, direction_count + 2 * random_count, len(score))
     differences = compute_differences(
         pack,
@@ -75,8 +77,8 @@ def evaluate_probes(
         probes,
         draws.points,
         draws.weights,
-        motions.mode,
-        motions.contractions,
+        draw_velocities.mode,
+        draw_velocities.contractions,
         shifts,
     )
     # The score of all the draws minus that of the subsample.
@@ -88,21 +90,25 @@ def evaluate_probes(
     for draw in range(len(sample.weights)):
         weight = draws.weight_differences[draw] - sample.weights[draw]
         point, gradient = sample.points.values[draw], sample.gradients[draw]
-        add_motion_score(posterior, motions, point, gradient, weight, errors[direction_count:])
+        add_motion_score(
+            posterior, draw_velocities, point, gradient, weight, errors[direction_count:]
+        )
     controls = allocate_array(arena, (2, random_count), 1)
     add_draw_controls(posterior, sample, controls)
-    points, _, _ = subsample_draws(arena, posterior, sample, motions.mode, np.int64(1), uniform)
+    points, _, _ = subsample_draws(
+        arena, posterior, sample, draw_velocities.mode, np.int64(1), uniform
+    )
     add_cumulant_controls(arena, posterior, points, controls)
     units = slice_columns(coordinates[probe_count:], direction_count, len(score))
     blocks = compute_subsample_controls(
-        arena, posterior, mode, motions, sample, draws, units, score
+        arena, posterior, mode, draw_velocities, sample, draws, units, score
     )
     for k in range(random_count):
         index = direction_count + random_count + k
-        own_score = score[index] + motions.mode[k] * score[direction_count + k]
-        control = scale_control(motions, k, controls[0, k])
+        own_score = score[index] + draw_velocities.mode[k] * score[direction_count + k]
+        control = scale_control(draw_velocities, k, controls[0, k])
         errors[index] += control
-        blocks[k, 0] += scale_control(motions, k, 2 * control * own_score - controls[1, k])
+        blocks[k, 0] += scale_control(draw_velocities, k, 2 * control * own_score - controls[1, k])
     linear = allocate_uninitialized(arena, (2, len(coordinates)), 1)
     for probe in range(len(coordinates)):
         centre = control = fill_tile(0, 1)

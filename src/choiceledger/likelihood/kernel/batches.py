@@ -72,7 +72,7 @@ class Batch(NamedTuple):
     shifts: NDArray[np.float32]  # From `compute_shifts`, last pass first.
     order: NDArray[np.int64]  # By descending stored length, so that packs need little padding.
     rows: NDArray[np.int64]  # The residents' rows in the table, in that order.
-    effort: SamplingPlan
+    sampling_plan: SamplingPlan
     # The number of usable trips, then a copy of the iteration counts.
     counts: NDArray[np.float32]
     # A variate in [0, 1) for each pass, last pass first; 0 for a pass that the resident skips.
@@ -97,20 +97,23 @@ def evaluate_batch(table: TripTable, batch: Batch) -> None:
 def _bound_vector_count(table: TripTable, batch: Batch) -> int:
     """Return an upper bound on the scratch memory of one pack."""
     random_count, alternative_count, _ = table.random_terms.term_ranges.shape
-    effort, size = batch.effort, max(batch.probes.loadings.shape) + 3 * random_count + 16
+    sampling_plan, size = (
+        batch.sampling_plan,
+        max(batch.probes.loadings.shape) + 3 * random_count + 16,
+    )
     lengths = table.offsets[batch.rows + 1] - table.offsets[batch.rows]
     per_trip = table.values.shape[1] + alternative_count * (random_count + DRAW_BATCH_SIZE + 3)
     per_factor = alternative_count * (CHUNK_TRIP_COUNT + TILE_SIZE)
-    counts = effort.draw_counts * (5 * random_count + 8) + effort.subsample_sizes * (
+    counts = sampling_plan.draw_counts * (5 * random_count + 8) + sampling_plan.subsample_sizes * (
         per_factor + 3 * size + random_count * (random_count + 10)
     )
-    trip_count = (lengths // effort.group_sizes[batch.order]).max(initial=0) + 3 * TILE_SIZE
+    trip_count = (lengths // sampling_plan.group_sizes[batch.order]).max(initial=0) + 3 * TILE_SIZE
     per_probe = 4 * per_factor + 8 * size if batch.is_expansion else 2 * per_factor + size
     per_probe_draw = (random_count + 1) * size + alternative_count * TILE_SIZE * (TILE_SIZE + 5)
     axis_count = batch.probes.axis_count + TILE_SIZE
     per_probe_draw += axis_count * (axis_count + alternative_count * TILE_SIZE + random_count)
-    per_pair = 3 + effort.subsample_sizes.max(initial=1)
-    probe_draw_count = min(effort.subsample_sizes.max(initial=1), DRAW_BATCH_SIZE)
+    per_pair = 3 + sampling_plan.subsample_sizes.max(initial=1)
+    probe_draw_count = min(sampling_plan.subsample_sizes.max(initial=1), DRAW_BATCH_SIZE)
     return int(
         trip_count * per_trip
         + counts.max(initial=0)
@@ -122,12 +125,16 @@ def _bound_vector_count(table: TripTable, batch: Batch) -> int:
 
 
 @compile_function
-def _find_pack_stop(effort: SamplingPlan, order: NDArray[np.int64], start: int) -> int:
+def _find_pack_stop(sampling_plan: SamplingPlan, order: NDArray[np.int64], start: int) -> int:
     """A pack's residents have the same group size and numbers of draws."""
     first = order[start]
-    limit = min(start + LANE_COUNT // effort.group_sizes[first], len(order))
+    limit = min(start + LANE_COUNT // sampling_plan.group_sizes[first], len(order))
     for stop in range(start + 1, limit):
-        for counts in (effort.group_sizes, effort.draw_counts, effort.subsample_sizes):
+        for counts in (
+            sampling_plan.group_sizes,
+            sampling_plan.draw_counts,
+            sampling_plan.subsample_sizes,
+        ):
             if counts[order[stop]] != counts[first]:
                 return stop
     return int(limit)
@@ -159,11 +166,11 @@ def _evaluate_pack(
     indexes: NDArray[np.int64],
     rows: NDArray[np.int64],
 ) -> None:
-    pack = load_pack(table, arena, rows, batch.effort.group_sizes[indexes[0]])
+    pack = load_pack(table, arena, rows, batch.sampling_plan.group_sizes[indexes[0]])
     counts = load_resident_values(pack, batch.counts, indexes)
     log_likelihoods = allocate_array(arena, (len(batch.candidates.locations),), 1)
     probe_results = allocate_array(arena, (batch.probe_results.shape[1],), 1)
-    if batch.effort.draw_counts[indexes[0]]:
+    if batch.sampling_plan.draw_counts[indexes[0]]:
         attributes = compute_log_odds(pack, table.random_terms, 0.0)
         _integrate_pack(
             pack, batch, indexes, attributes, counts[1:], log_likelihoods, probe_results
@@ -213,8 +220,15 @@ def _integrate_pack(
     log_likelihoods: Array,
     probe_results: Array,
 ) -> None:
-    arena, effort, random_count = pack.arena, batch.effort, len(pack.table.exponential_signs)
-    draw_count, size = effort.draw_counts[indexes[0]], effort.subsample_sizes[indexes[0]]
+    arena, sampling_plan, random_count = (
+        pack.arena,
+        batch.sampling_plan,
+        len(pack.table.exponential_signs),
+    )
+    draw_count, size = (
+        sampling_plan.draw_counts[indexes[0]],
+        sampling_plan.subsample_sizes[indexes[0]],
+    )
     uniforms = load_resident_values(pack, batch.uniforms, indexes)
     retained = load_resident_values(pack, batch.retained, indexes)
     modes = load_resident_values(pack, batch.modes, indexes)
@@ -224,13 +238,15 @@ def _integrate_pack(
         arena.cursor[0] = candidate_cursor
         posterior = create_posterior(pack, attributes, batch.candidates, candidate)
         start = modes[candidate * random_count :][:random_count]
-        iteration_count = _find_maximum(effort.iteration_counts[:, candidate], indexes)
+        iteration_count = _find_maximum(sampling_plan.iteration_counts[:, candidate], indexes)
         mode = find_mode(arena, posterior, start, iteration_count, iteration_counts[candidate])
-        proposal = fit_proposal(arena, posterior, mode, draw_count, effort.second_iteration_count)
+        proposal = fit_proposal(
+            arena, posterior, mode, draw_count, sampling_plan.second_iteration_count
+        )
         pass_cursor = arena.cursor[0]
         _copy_vectors(proposal.first.mode, start)
         has_probes = len(probe_results) > 0 and not candidate
-        warm_up_count = 0 if candidate else _find_maximum(effort.warm_up_counts, indexes)
+        warm_up_count = 0 if candidate else _find_maximum(sampling_plan.warm_up_counts, indexes)
         for remaining_count in range(warm_up_count, -1, -1):
             arena.cursor[0] = pass_cursor
             shifts = batch.shifts[remaining_count][:draw_count]
@@ -256,6 +272,6 @@ def _integrate_pack(
 def evaluate_packs(table: TripTable, batch: Batch, arena: Arena) -> None:
     cursor, start = arena.cursor[0], np.int64(0)
     while start < len(batch.order):
-        stop = _find_pack_stop(batch.effort, batch.order, start)
+        stop = _find_pack_stop(batch.sampling_plan, batch.order, start)
         _evaluate_pack(table, batch, arena, batch.order[start:stop], batch.rows[start:stop])
         arena.cursor[0], start = cursor, stop

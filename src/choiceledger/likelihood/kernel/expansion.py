@@ -36,7 +36,7 @@ from choiceledger.likelihood.kernel.motion import (
     DrawVelocities,
     add_motion_score,
     add_ridge_controls,
-    compute_motions,
+    compute_draw_velocities,
     compute_probe_coordinates,
 )
 from choiceledger.likelihood.kernel.packs import Pack
@@ -66,28 +66,32 @@ def expand_log_likelihood(
     """Return the M scores as one row, then the negative Hessian unless hessian_draw_count is 0."""
     arena, random_count = pack.arena, len(mode.gradient)
     probe_count, direction_count = len(probes.loadings) - 2 * random_count, probes.loadings.shape[1]
-    motions = compute_motions(arena, posterior, mode)
-    draws = select_draws(arena, posterior, sample, motions, hessian_draw_count, uniform)
+    draw_velocities = compute_draw_velocities(arena, posterior, mode)
+    draws = select_draws(arena, posterior, sample, draw_velocities, hessian_draw_count, uniform)
     sums = sum_trips(pack, posterior, probes, sample.mean_probabilities[:1], mode.point, draws)
-    coordinates = compute_probe_coordinates(arena, posterior, mode, motions, probes, sums.couplings)
-    score = compute_mean_score(arena, posterior, sample, motions, sums.residuals[0])
+    coordinates = compute_probe_coordinates(
+        arena, posterior, mode, draw_velocities, probes, sums.couplings
+    )
+    score = compute_mean_score(arena, posterior, sample, draw_velocities, sums.residuals[0])
     controls = allocate_array(arena, (2, random_count), 1)
     add_draw_controls(posterior, sample, controls)
     result = allocate_array(arena, (1 + probe_count * (hessian_draw_count > 0), probe_count), 1)
     if hessian_draw_count:
-        point, _, _ = subsample_draws(arena, posterior, sample, motions.mode, np.int64(1), uniform)
+        point, _, _ = subsample_draws(
+            arena, posterior, sample, draw_velocities.mode, np.int64(1), uniform
+        )
         add_cumulant_controls(arena, posterior, point, controls)
-        hessian = compute_negative_hessian(arena, posterior, motions, draws, sums, score)
+        hessian = compute_negative_hessian(arena, posterior, draw_velocities, draws, sums, score)
         units = slice_columns(coordinates[probe_count:], direction_count, len(score))
         blocks = compute_subsample_controls(
-            arena, posterior, mode, motions, sample, draws, units, score
+            arena, posterior, mode, draw_velocities, sample, draws, units, score
         )
         for k in range(random_count):
             index = direction_count + random_count + k
-            own_score = score[index] + motions.mode[k] * score[direction_count + k]
-            control = scale_control(motions, k, controls[0, k])
+            own_score = score[index] + draw_velocities.mode[k] * score[direction_count + k]
+            control = scale_control(draw_velocities, k, controls[0, k])
             change = control * (2 * own_score + control) - controls[1, k]
-            hessian[index, index] += scale_control(motions, k, change)
+            hessian[index, index] += scale_control(draw_velocities, k, change)
         products = allocate_array(arena, (probe_count, len(score)), 1)
         add_products(products, coordinates, hessian)
         add_lower_products(result[1:], products, coordinates)
@@ -96,7 +100,9 @@ def expand_log_likelihood(
                 result[1 + row, column] += project_controls(blocks, probes, row, column)
         mirror_lower_triangle(result[1:])
     for k in range(random_count):
-        score[direction_count + random_count + k] += scale_control(motions, k, controls[0, k])
+        score[direction_count + random_count + k] += scale_control(
+            draw_velocities, k, controls[0, k]
+        )
     for index in range(len(score)):
         for probe in range(probe_count):
             result[0, probe] += coordinates[probe, index] * score[index]
@@ -104,24 +110,31 @@ def expand_log_likelihood(
 
 
 @inline_function
-def scale_control(motions: DrawVelocities, k: int, control: Vector) -> Vector:
+def scale_control(draw_velocities: DrawVelocities, k: int, control: Vector) -> Vector:
     """A control may overflow where its share is 0."""
     return select_greater(
-        motions.control_variate_weights[k], 0, motions.control_variate_weights[k] * control, 0
+        draw_velocities.control_variate_weights[k],
+        0,
+        draw_velocities.control_variate_weights[k] * control,
+        0,
     )
 
 
 @compile_function
 def compute_mean_score(
-    arena: Arena, posterior: Posterior, sample: Sample, motions: DrawVelocities, residuals: Array
+    arena: Arena,
+    posterior: Posterior,
+    sample: Sample,
+    draw_velocities: DrawVelocities,
+    residuals: Array,
 ) -> Array:
     """Return shape (N + 3K,), without the controls of `small_deviations`."""
-    score = allocate_array(arena, (len(residuals) + 3 * len(motions.mode),), 1)
+    score = allocate_array(arena, (len(residuals) + 3 * len(draw_velocities.mode),), 1)
     for index in range(len(residuals)):
         score[index] -= residuals[index]
     for draw in range(len(sample.weights)):
         point, gradient = sample.points.values[draw], sample.gradients[draw]
         weight, motion_score = sample.weights[draw], score[len(residuals) :]
-        add_motion_score(posterior, motions, point, gradient, weight, motion_score)
-        add_ridge_controls(posterior, motions, point, gradient, weight, motion_score)
+        add_motion_score(posterior, draw_velocities, point, gradient, weight, motion_score)
+        add_ridge_controls(posterior, draw_velocities, point, gradient, weight, motion_score)
     return score

@@ -32,17 +32,17 @@ def select_draws(
     arena: Arena,
     posterior: Posterior,
     sample: Sample,
-    motions: DrawVelocities,
+    draw_velocities: DrawVelocities,
     count: int,
     uniform: Vector,
 ) -> HessianDraws:
     points, weights, differences = subsample_draws(
-        arena, posterior, sample, motions.mode, count, uniform
+        arena, posterior, sample, draw_velocities.mode, count, uniform
     )
-    multipliers = allocate_uninitialized(arena, (2, count, len(motions.mode)), 1)
+    multipliers = allocate_uninitialized(arena, (2, count, len(draw_velocities.mode)), 1)
     for draw in range(count):
-        for k in range(len(motions.mode)):
-            partial = compute_partial(posterior, motions, points.values[draw], k)
+        for k in range(len(draw_velocities.mode)):
+            partial = compute_partial(posterior, draw_velocities, points.values[draw], k)
             multipliers[0, draw, k] = weights[draw] * points.jacobians[draw, k]
             multipliers[1, draw, k] = multipliers[0, draw, k] * partial
     return HessianDraws(points, weights, differences, multipliers)
@@ -52,13 +52,17 @@ def select_draws(
 def compute_negative_hessian(
     arena: Arena,
     posterior: Posterior,
-    motions: DrawVelocities,
+    draw_velocities: DrawVelocities,
     draws: HessianDraws,
     sums: TripSums,
     score: Array,
 ) -> Array:
     """Return shape (N + 3K, N + 3K)."""
-    size, direction_count, random_count = len(score), len(sums.residuals[0]), len(motions.mode)
+    size, direction_count, random_count = (
+        len(score),
+        len(sums.residuals[0]),
+        len(draw_velocities.mode),
+    )
     hessian = allocate_array(arena, (size, size), 1)
     for column in range(direction_count):
         for row in range(column, direction_count):
@@ -80,14 +84,21 @@ def compute_negative_hessian(
         for index in range(direction_count):
             difference[index] -= sums.draw_residuals[draw, index]
         add_motion_score(
-            posterior, motions, point, gradient, fill_tile(1, 1), difference[direction_count:]
+            posterior,
+            draw_velocities,
+            point,
+            gradient,
+            fill_tile(1, 1),
+            difference[direction_count:],
         )
         for index in range(size):
             weighted[draw, index] = 0 - weight * difference[index]
         for k in range(random_count):
             if posterior.exponential_signs[k]:
                 information[k, k] -= gradient[k]
-        _add_motion_information(posterior, motions, point, gradient, information, weight, hessian)
+        _add_motion_information(
+            posterior, draw_velocities, point, gradient, information, weight, hessian
+        )
     add_lower_products(hessian, transpose(weighted), transpose(differences))
     mirror_lower_triangle(hessian)
     return hessian
@@ -98,7 +109,7 @@ def compute_subsample_controls(
     arena: Arena,
     posterior: Posterior,
     mode: Mode,
-    motions: DrawVelocities,
+    draw_velocities: DrawVelocities,
     sample: Sample,
     draws: HessianDraws,
     units: Array,
@@ -129,7 +140,7 @@ def compute_subsample_controls(
         point, gradient = sample.points.values[draw], sample.gradients[draw]
         for index in range(len(difference)):
             difference[index] = 0 - score[start + index]
-        add_motion_score(posterior, motions, point, gradient, fill_tile(1, 1), difference)
+        add_motion_score(posterior, draw_velocities, point, gradient, fill_tile(1, 1), difference)
         for k in range(random_count):
             row, deviation_score, location_score = (
                 random_count + k,
@@ -139,8 +150,8 @@ def compute_subsample_controls(
             for index in range(len(difference)):
                 deviation_score += units[k, index] * difference[index]
                 location_score += units[row, index] * difference[index]
-            change = latents[k] + compute_partial(posterior, motions, point, k)
-            own, cross = _compute_prior_information(posterior, motions, point, gradient, k)
+            change = latents[k] + compute_partial(posterior, draw_velocities, point, k)
+            own, cross = _compute_prior_information(posterior, draw_velocities, point, gradient, k)
             weight, information = draws.weight_differences[draw], sample.diagonals[draw, k]
             value = change * information * change - deviation_score * deviation_score
             controls[k, 0] += weight * (value + own + 2 * units[k, random_count + row] * cross)
@@ -164,14 +175,14 @@ def project_controls(controls: Array, probes: Probes, first: int, second: int) -
 
 @inline_function
 def _compute_prior_information(
-    posterior: Posterior, motions: DrawVelocities, point: Array, gradient: Array, k: int
+    posterior: Posterior, draw_velocities: DrawVelocities, point: Array, gradient: Array, k: int
 ) -> tuple[Vector, Vector]:
     """Return the information of standard deviation k with itself, and with shift k.
 
     Both leave out the terms in the diary's information.
     """
-    contraction = motions.contractions[k]
-    velocity = contraction * (motions.mode[k] - point[k])
+    contraction = draw_velocities.contractions[k]
+    velocity = contraction * (draw_velocities.mode[k] - point[k])
     # The cross term of a change in the standard deviation and one in z, with the acceleration.
     cross = contraction * (posterior.standard_deviations[k] * gradient[k] - point[k]) - gradient[k]
     return velocity * (velocity + 2 * cross) - contraction * contraction, velocity + cross
@@ -180,7 +191,7 @@ def _compute_prior_information(
 @inline_function
 def _add_motion_information(
     posterior: Posterior,
-    motions: DrawVelocities,
+    draw_velocities: DrawVelocities,
     point: Array,
     gradient: Array,
     information: Array,
@@ -192,15 +203,15 @@ def _add_motion_information(
     latent = len(total) - 3 * random_count
     deviation, shift = latent + random_count, latent + 2 * random_count
     for k in range(random_count):
-        partial = compute_partial(posterior, motions, point, k)
+        partial = compute_partial(posterior, draw_velocities, point, k)
         for m in range(random_count):
             weighted = weight * information[k, m]
             total[deviation + k, latent + m] += weighted * partial
             if m <= k:
                 total[latent + k, latent + m] += weighted
-                other_partial = compute_partial(posterior, motions, point, m)
+                other_partial = compute_partial(posterior, draw_velocities, point, m)
                 total[deviation + k, deviation + m] += weighted * partial * other_partial
-        own, cross = _compute_prior_information(posterior, motions, point, gradient, k)
+        own, cross = _compute_prior_information(posterior, draw_velocities, point, gradient, k)
         total[deviation + k, deviation + k] += weight * own
         total[shift + k, deviation + k] += weight * cross
         total[shift + k, shift + k] += weight

@@ -63,18 +63,18 @@ class DrawVelocities(NamedTuple):
 
 
 @compile_function
-def compute_motions(arena: Arena, posterior: Posterior, mode: Mode) -> DrawVelocities:
+def compute_draw_velocities(arena: Arena, posterior: Posterior, mode: Mode) -> DrawVelocities:
     """Adds the information of `_compute_tail_information` to mode."""
     information, deviations = mode.information, posterior.standard_deviations
     random_count = len(information)
-    motions = DrawVelocities(
+    draw_velocities = DrawVelocities(
         mode.point.values[0],
         allocate_array(arena, (random_count,), 1),
         allocate_array(arena, (random_count, random_count), 1),
         allocate_array(arena, (random_count, random_count), 1),
         allocate_array(arena, (random_count,), 1),
     )
-    covariance, gains = motions.covariance, motions.gains
+    covariance, gains = draw_velocities.covariance, draw_velocities.gains
     tail_information = _compute_tail_information(arena, posterior, mode)
     for k in range(random_count):
         information[k, k] += tail_information[1, k]
@@ -92,9 +92,11 @@ def compute_motions(arena: Arena, posterior: Posterior, mode: Mode) -> DrawVeloc
         if posterior.exponential_signs[k]:
             bound += _LOGNORMAL_INFORMATION
         ratio = deviations[k] * bound * deviations[k] / _SMALL_PRECISION
-        motions.control_variate_weights[k] = exp(0 - ratio * ratio)
-        motions.contractions[k] = (1 - motions.control_variate_weights[k]) * contraction
-    return motions
+        draw_velocities.control_variate_weights[k] = exp(0 - ratio * ratio)
+        draw_velocities.contractions[k] = (
+            1 - draw_velocities.control_variate_weights[k]
+        ) * contraction
+    return draw_velocities
 
 
 @compile_function
@@ -102,7 +104,7 @@ def compute_probe_coordinates(
     arena: Arena,
     posterior: Posterior,
     mode: Mode,
-    motions: DrawVelocities,
+    draw_velocities: DrawVelocities,
     probes: Probes,
     couplings: Array,
 ) -> Array:
@@ -113,7 +115,7 @@ def compute_probe_coordinates(
     `TripSums`.
     """
     probe_count, direction_count = probes.loadings.shape
-    random_count, deviations = len(motions.mode), posterior.standard_deviations
+    random_count, deviations = len(draw_velocities.mode), posterior.standard_deviations
     coordinates = allocate_uninitialized(
         arena, (probe_count, direction_count + 3 * random_count), 1
     )
@@ -124,20 +126,20 @@ def compute_probe_coordinates(
             coordinates[probe, index] = probes.loadings[probe, index]
         for k in range(random_count):
             changes[k, probe] = probes.standard_deviations[probe, k]
-            followed = (1 - motions.control_variate_weights[k]) * changes[k, probe]
-            latents[k, probe] = probes.locations[probe, k] + followed * motions.mode[k]
+            followed = (1 - draw_velocities.control_variate_weights[k]) * changes[k, probe]
+            latents[k, probe] = probes.locations[probe, k] + followed * draw_velocities.mode[k]
             shifts[k, probe] = 0
     # These products are the decrease of the gradient.
     add_products(shifts, couplings, coordinates)
     add_products(shifts, mode.information, transpose(latents))
     for k in range(random_count):
-        gradient = (1 - motions.control_variate_weights[k]) * mode.gradient[k]
+        gradient = (1 - draw_velocities.control_variate_weights[k]) * mode.gradient[k]
         for probe in range(probe_count):
             shifts[k, probe] = changes[k, probe] * gradient - deviations[k] * shifts[k, probe]
     solve_precision(mode.factor, shifts)
     for k in range(random_count):
         for probe in range(probe_count):
-            latent = probes.locations[probe, k] + changes[k, probe] * motions.mode[k]
+            latent = probes.locations[probe, k] + changes[k, probe] * draw_velocities.mode[k]
             latents[k, probe] = latent + deviations[k] * shifts[k, probe]
     return coordinates
 
@@ -176,16 +178,18 @@ def _compute_tail_information(arena: Arena, posterior: Posterior, mode: Mode) ->
 
 
 @inline_function
-def compute_partial(posterior: Posterior, motions: DrawVelocities, point: Array, k: int) -> Vector:
+def compute_partial(
+    posterior: Posterior, draw_velocities: DrawVelocities, point: Array, k: int
+) -> Vector:
     """Return the derivative of a draw's latent value k by its standard deviation."""
-    retention = 1 - posterior.standard_deviations[k] * motions.contractions[k]
-    return retention * (point[k] - motions.mode[k])
+    retention = 1 - posterior.standard_deviations[k] * draw_velocities.contractions[k]
+    return retention * (point[k] - draw_velocities.mode[k])
 
 
 @inline_function
 def add_motion_score(
     posterior: Posterior,
-    motions: DrawVelocities,
+    draw_velocities: DrawVelocities,
     point: Array,
     gradient: Array,
     weight: Vector,
@@ -197,10 +201,10 @@ def add_motion_score(
     """
     for k in range(len(point)):
         contraction, partial = (
-            motions.contractions[k],
-            compute_partial(posterior, motions, point, k),
+            draw_velocities.contractions[k],
+            compute_partial(posterior, draw_velocities, point, k),
         )
-        velocity = contraction * (motions.mode[k] - point[k])
+        velocity = contraction * (draw_velocities.mode[k] - point[k])
         score[k] += weight * gradient[k]
         score[len(point) + k] += weight * (
             gradient[k] * partial - point[k] * velocity - contraction
@@ -211,7 +215,7 @@ def add_motion_score(
 @inline_function
 def add_ridge_controls(
     posterior: Posterior,
-    motions: DrawVelocities,
+    draw_velocities: DrawVelocities,
     point: Array,
     gradient: Array,
     weight: Vector,
@@ -225,15 +229,17 @@ def add_ridge_controls(
     """
     random_count, deviations = len(point), posterior.standard_deviations
     for k in range(random_count):
-        offset, others = point[k] - motions.mode[k], fill_tile(0, 1)
+        offset, others = point[k] - draw_velocities.mode[k], fill_tile(0, 1)
         for m in range(random_count):
             if m != k:
-                others -= motions.gains[k, m] * (deviations[m] * gradient[m] - point[m])
+                others -= draw_velocities.gains[k, m] * (deviations[m] * gradient[m] - point[m])
         growth = fill_tile(1, 1)
         if posterior.exponential_signs[k]:
             growth = exp(minimum(deviations[k] * offset, MAX_RIDGE_EXPONENT))
         own = 1 + offset * (deviations[k] * gradient[k] - point[k])
-        share = 1 - motions.control_variate_weights[k]
-        controls[k] += weight * share * (growth - 1) * others / motions.covariance[k, k]
-        total = growth * offset * others - motions.gains[k, k] * own
-        controls[random_count + k] += weight * (share * total + motions.contractions[k] * own)
+        share = 1 - draw_velocities.control_variate_weights[k]
+        controls[k] += weight * share * (growth - 1) * others / draw_velocities.covariance[k, k]
+        total = growth * offset * others - draw_velocities.gains[k, k] * own
+        controls[random_count + k] += weight * (
+            share * total + draw_velocities.contractions[k] * own
+        )

@@ -22,7 +22,7 @@ NoiseSampler = Callable[[float, int], NDArray[np.int64]]
 SliceAccumulator = Callable[
     [QueryPlan, NDArray[np.int64], Weighting | None], Iterable[NDArray[np.int64]]
 ]
-SliceSummerFactory = Callable[[JobSubmitted, Diaries], SliceAccumulator]
+SliceAccumulatorFactory = Callable[[JobSubmitted, Diaries], SliceAccumulator]
 _SliceGenerator = Generator[NDArray[np.int64], None, None]
 
 
@@ -79,7 +79,7 @@ class JobSummers:
     the same on all nodes, so two jobs never wait for one another's memory.
     """
 
-    def __init__(self, create_summer: SliceSummerFactory) -> None:
+    def __init__(self, create_summer: SliceAccumulatorFactory) -> None:
         self._create_summer = create_summer
         self._jobs: dict[str, _JobState] = {}
         self._job_ids_by_query = weakref.WeakKeyDictionary[_SliceGenerator, str]()
@@ -153,7 +153,7 @@ class Scorer:
 
     def __init__(
         self,
-        create_summer: SliceSummerFactory,
+        create_summer: SliceAccumulatorFactory,
         sample_noise: NoiseSampler,
         shards: SliceSource | None = None,
         record_sum: Callable[[ScoringTask, NDArray[np.int64]], None] = lambda _task, _words: None,

@@ -34,7 +34,7 @@ from choiceledger.node.scoring.scorer import (
     JobSummers,
     ScoringTask,
     SliceAccumulator,
-    SliceSummerFactory,
+    SliceAccumulatorFactory,
 )
 from choiceledger.node.store.diary_store import StoreSnapshot, select_trips
 from choiceledger.node.store.store_file import StoreChangedError, StoreError
@@ -93,7 +93,7 @@ class ShardPool:
 
     def __init__(
         self,
-        create_summer: SliceSummerFactory,
+        create_summer: SliceAccumulatorFactory,
         load_snapshot: Callable[[int], StoreSnapshot],
         shard_count: int,
         warm_up: Callable[[], None] = lambda: None,
@@ -214,7 +214,7 @@ class ShardPool:
 class _Shard:
     def __init__(
         self,
-        create_summer: SliceSummerFactory,
+        create_summer: SliceAccumulatorFactory,
         load_snapshot: Callable[[int], StoreSnapshot],
         index: int,
         shard_count: int,

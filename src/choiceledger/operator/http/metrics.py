@@ -9,8 +9,8 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 
 from choiceledger.api.health import HealthState, OperatorState
 from choiceledger.api.status import JobReport, NodeReport, NodeState, OperatorReport
+from choiceledger.consensus.forced_recovery import TERMS_PER_RECOVERY
 from choiceledger.consensus.replica import ReplicaRole
-from choiceledger.consensus.vouching import TERMS_PER_VOUCH
 
 
 @dataclass
@@ -30,7 +30,7 @@ def collect_operator_metrics(report: OperatorReport) -> Iterator[Metric]:
         ("ready", "Whether this operator has recovered and applied the log.", is_ready),
         ("safe_to_stop", "Whether the other ready operators are a majority.", is_stoppable),
         ("has_leader", "Whether this operator knows a leader.", report.leader_name is not None),
-        ("term", "The Raft term, modulo 10^9.", report.term % TERMS_PER_VOUCH),
+        ("term", "The Raft term, modulo 10^9.", report.term % TERMS_PER_RECOVERY),
         ("commit_index", "The last log index known to be committed.", report.commit_index),
         ("applied_index", "The last log index applied.", report.applied_index),
         ("relays", "Relays connected to the leader.", report.relay_count),

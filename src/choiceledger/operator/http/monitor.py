@@ -105,7 +105,7 @@ class Monitor:
             time_ms=service.get_time_ms(),
             operator_states=states,
             operator_links=service.view.links,
-            is_fleet_known=status.is_fleet_known,
+            is_fleet_known=status.are_nodes_known,
             expected_relay_count=len(service.credentials.relay_addresses),
             has_clock_disagreement=status.has_clock_disagreement,
             awaited_resident_count=sum(x.awaited_count for x in list_revoked_nodes(service.state)),

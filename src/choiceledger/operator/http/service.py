@@ -106,16 +106,16 @@ class HttpService:
         return int(outcome.index)
 
     async def change_membership(
-        self, members: Sequence[Member], is_vouched: bool, successor_name: str
+        self, members: Sequence[Member], is_forced: bool, successor_name: str
     ) -> int:
         """Replace the membership of state, which the caller has confirmed and just read."""
         epoch = self.state.membership.epoch
-        change = MembershipChange(epoch, tuple(members), is_vouched, successor_name)
+        change = MembershipChange(epoch, tuple(members), is_forced, successor_name)
         return await self.submit(change)
 
-    async def vouch(self, names: Collection[str], minimum_number: int) -> None:
+    async def force_recovery(self, names: Collection[str], minimum_number: int) -> None:
         async with self._limit_time(code=ErrorCode.UNCONFIRMED):
-            if message := await self._call("vouch", names, minimum_number):
+            if message := await self._call("force_recovery", names, minimum_number):
                 raise MembershipError(message)
 
     async def found_ledger(self, known_index: int) -> None:

@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 _EXPIRY_GRACE_MS = 600_000
 _CLOCK_REPORT_INTERVAL_MS = 30_000
 _MAX_REASON_LENGTH = 10_000
-_VOUCH_REASON = "a vouch has ended the query's mask keys"
+_FORCED_RECOVERY_REASON = "a vouch has ended the query's mask keys"
 _EARLIER_RELEASE_REASON = (
     "upgrade: only the earlier release can finish this job. Start one operator, the relays and "
     "the nodes on that release, or cancel the job"
@@ -50,7 +50,7 @@ class Coordinator:
         self._runs: dict[str, _JobRun] = {}
         self._upgrade_index = self._increase_index = self._first_job_offset = 0
         self._clock_report_ms = context.ledger.now_ms + _CLOCK_REPORT_INTERVAL_MS
-        self._absences = AbsenceRecorder(context.ledger, context.fleet)
+        self._absences = AbsenceRecorder(context.ledger, context.node_directory)
 
     def record_reply(self, relay_name: str, reply: QueryProgress | PartialSum) -> None:
         for run in self._runs.values():
@@ -89,18 +89,20 @@ class Coordinator:
             run = self._runs[job.job_id]
             if run.pipeline.proposed_index > state.applied_index:
                 continue
-            if job.query and job.query.vouch_index and not self._can_unmask(job, job.query):
-                run.pipeline.propose_entry(entries.QueryVoided(job.query.index, _VOUCH_REASON))
+            if job.query and job.query.recovery_index and not self._can_unmask(job, job.query):
+                run.pipeline.propose_entry(
+                    entries.QueryVoided(job.query.index, _FORCED_RECOVERY_REASON)
+                )
                 continue
             if job.format_version < entries.FORMAT_VERSION and not job.has_unenforced_hold:
                 self._pause_earlier_job(job, run, time_ms)
                 continue
-            if (job.is_held or job.deficit_rho_units) and not job.query:
+            if (job.requires_manual_resume or job.deficit_rho_units) and not job.query:
                 self._pause_held_job(job, run, time_ms)
                 continue
             try:
                 if not (reason := self._find_failure(job, run)):
-                    may_open = may_open_queries and not job.is_held
+                    may_open = may_open_queries and not job.requires_manual_resume
                     run.pipeline.advance(job, time_ms, may_open, may_seal)
             except PlannerError as error:
                 reason = str(error) or "the search failed"
@@ -205,7 +207,7 @@ class Coordinator:
 def _describe_hold(job: Job) -> str:
     action = "continue" if job.rules.has_outage_limits else "cancel"
     reason = f"run `choiceledger job {action} {get_chosen_id(job.job_id)}`"
-    if job.is_held:
+    if job.requires_manual_resume:
         reason = (
             "the ledger was restored from a backup or an old disk, which may lack later "
             f"revocations and charges; once the administrator has checked that, {reason}"

@@ -57,7 +57,7 @@ class HistoryServer:
         node, histories = state.registry.nodes_by_name.get(name), state.histories
         if (
             node is None
-            or message.vouch_number != histories.vouch_number
+            or message.recovery_number != histories.recovery_number
             or message.known_index > state.applied_index
         ):
             return
@@ -117,9 +117,9 @@ class HistoryServer:
             )
             change_bytes += len(msgspec.msgpack.encode(changes[-1]))
         charges = {
-            vouch_number: column.astype("<i8").tobytes()
-            for vouch_number, column in histories.compute_charges(rows).items()
-            if vouch_number == histories.vouch_number
+            recovery_number: column.astype("<i8").tobytes()
+            for recovery_number, column in histories.compute_charges(rows).items()
+            if recovery_number == histories.recovery_number
             or message.known_index < histories.last_merge_index
         }
         page = HistoryPage(

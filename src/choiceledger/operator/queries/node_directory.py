@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.operator.messages import FleetSummary
+from choiceledger.operator.messages import NodeSummary
 from choiceledger.operator.queries.node_presence import NodePresence
 from choiceledger.protocol.messages import (
     PRESENCE_INTERVAL_MS,
@@ -80,7 +80,7 @@ class NodeDirectory:
         leadership_id: bytes,
     ) -> None:
         self.view = View(0, b"", ())
-        self.summary = FleetSummary()
+        self.summary = NodeSummary()
         self.arrival_ms = self.view_started_ms = ledger.now_ms
         self.overdue_names = frozenset[str]()
         self._ledger = ledger
@@ -173,7 +173,7 @@ class NodeDirectory:
         term, job_ids = self._ledger.replica.term, tuple(state.jobs.active)
         view = View(term, view_id, job_ids, QUERY_VERSION, self._tally, serves_histories=True)
         if view_id != self.view.view_id:
-            self._relays, self._assigned_revision, self.summary = {}, None, FleetSummary()
+            self._relays, self._assigned_revision, self.summary = {}, None, NodeSummary()
             self.overdue_names = frozenset()
             self.arrival_ms = self.view_started_ms = self._ledger.now_ms
         if view != self.view:
@@ -285,7 +285,7 @@ class NodeDirectory:
         return 1 - ready_count / max(ready_count + absent_count, 1)
 
     def _update_summary(self, ready_node_count: int, ready_resident_count: int) -> None:
-        self.summary = FleetSummary(
+        self.summary = NodeSummary(
             len(self._relays),
             ready_node_count,
             ready_resident_count,

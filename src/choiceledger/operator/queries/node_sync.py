@@ -56,11 +56,11 @@ class NodeSyncServer:
     def __init__(
         self,
         ledger: LocalLedger,
-        fleet: NodeDirectory,
+        node_directory: NodeDirectory,
         send: Callable[[str, OperatorToRelay], None],
     ) -> None:
         self._ledger = ledger
-        self._fleet = fleet
+        self._node_directory = node_directory
         self._rollbacks = RollbackDetector(ledger)
         self._send = send
         self._term = ledger.replica.term
@@ -161,7 +161,7 @@ class NodeSyncServer:
         session = registry.sessions.get(node.index)
         # A roster only grows, unless vouching has discarded the end of the log.
         is_same_history = request.checkpoint and (
-            request.checkpoint.vouch_count == checkpoint.vouch_count
+            request.checkpoint.recovery_count == checkpoint.recovery_count
         )
         roster, roster_start = state.consent.get_roster(node.index), 0
         if is_same_history:
@@ -198,7 +198,7 @@ class NodeSyncServer:
         self._send_reply(queued, outcome, record)
 
     def _send_reply(self, queued: _Queued, outcome: Outcome, record: NodeRecord | None) -> None:
-        view_id, request_id = self._fleet.view.view_id, queued.request.request_id
+        view_id, request_id = self._node_directory.view.view_id, queued.request.request_id
         self._send(
             queued.relay_name, SyncReply(queued.node_name, request_id, view_id, outcome, record)
         )

@@ -72,13 +72,17 @@ class OutageGate:
     def __init__(
         self,
         ledger: LocalLedger,
-        fleet: NodeDirectory,
+        node_directory: NodeDirectory,
         propose_entry: Callable[[entries.Entry], int],
     ) -> None:
         self.ended_ms = -math.inf
         self.omitted_names = frozenset[str]()
         self._omission_key: object = None
-        self._ledger, self._fleet, self._propose_entry = ledger, fleet, propose_entry
+        self._ledger, self._node_directory, self._propose_entry = (
+            ledger,
+            node_directory,
+            propose_entry,
+        )
         self._eligible_counts = np.zeros(0, np.intp)
         self._count_key: object = None
         # The residents who were missing before nodes last returned, or 0 while there is no wait.
@@ -90,9 +94,9 @@ class OutageGate:
         self._returned_ms = self._report_ms = -math.inf
 
     def find_awaited_nodes(self, job: Job) -> NDArray[np.bool_]:
-        is_awaited = self._fleet.find_ready_nodes(job.job_id)
+        is_awaited = self._node_directory.find_ready_nodes(job.job_id)
         if self.omitted_names:
-            is_awaited &= ~self._fleet.find_nodes(self.omitted_names)
+            is_awaited &= ~self._node_directory.find_nodes(self.omitted_names)
         return is_awaited
 
     def update_omissions(
@@ -102,7 +106,7 @@ class OutageGate:
 
         Otherwise its open query waits for them, and the job is paused as for an outage.
         """
-        names, previous_names = self._fleet.overdue_names, self.omitted_names
+        names, previous_names = self._node_directory.overdue_names, self.omitted_names
         key = names, bool(names) and self._ledger.now_ms // _UPDATE_INTERVAL_MS
         if key == self._omission_key:
             return False
@@ -143,7 +147,7 @@ class OutageGate:
             if now_ms >= self._report_ms:
                 self.report_outage(job, missing_counts, eligible_count, time_ms)
             # Only a query can show that a straggler has recovered.
-            unready_counts = counts * ~self._fleet.find_ready_nodes()
+            unready_counts = counts * ~self._node_directory.find_ready_nodes()
             return not self._must_wait(job, unready_counts, eligible_count, time_ms, silences)
         if was_blocked:
             self.ended_ms = now_ms
@@ -166,8 +170,8 @@ class OutageGate:
         if not len(indices := np.flatnonzero(missing_counts)):
             return Silences(missing_counts > 0)
         # Nodes of which nothing is known may have failed together.
-        silence_ms[indices] = np.nan_to_num(self._fleet.measure_silences(indices))
-        is_ready = self._fleet.find_ready_nodes()
+        silence_ms[indices] = np.nan_to_num(self._node_directory.measure_silences(indices))
+        is_ready = self._node_directory.find_ready_nodes()
         silence_ms[silent_indices[is_ready[silent_indices]]] = 0
         for index, listed_ms in self._ledger.state.registry.absence_times_ms.items():
             if silence_ms[index] < OUTAGE_WAIT_MS and not is_ready[index]:
@@ -183,7 +187,7 @@ class OutageGate:
             return Silences(is_grouped)
         counts, percents = (
             self._get_eligible_counts(job, time_ms),
-            self._fleet.get_absence_percents(),
+            self._node_directory.get_absence_percents(),
         )
         return Silences(is_grouped, has_improbable_absence(counts, percents, ~is_recent))
 
@@ -233,7 +237,10 @@ class OutageGate:
         is_present[silent_indices] = False
         calibration = WeightCalibration()
         if not is_present.all():
-            counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
+            counts, percents = (
+                self._get_eligible_counts(job),
+                self._node_directory.get_absence_percents(),
+            )
             calibration = calibrate_weights(counts, percents, is_present)
         if job.context.allows_comparison:
             counts = self._get_eligible_counts(job)
@@ -249,7 +256,10 @@ class OutageGate:
         silences: Silences,
     ) -> NodeImbalance:
         """has_answered lacks the nodes that were registered after the query opened."""
-        counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
+        counts, percents = (
+            self._get_eligible_counts(job),
+            self._node_directory.get_absence_percents(),
+        )
         nodes, percent = slice(len(has_answered)), entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
         is_grouped = silences.is_grouped[nodes]
         return measure_imbalance(
@@ -299,8 +309,8 @@ class OutageGate:
 class AbsenceRecorder:
     """Keeps the ledger's list of the nodes that have not been ready for OUTAGE_WAIT_MS."""
 
-    def __init__(self, ledger: LocalLedger, fleet: NodeDirectory) -> None:
-        self._ledger, self._fleet = ledger, fleet
+    def __init__(self, ledger: LocalLedger, node_directory: NodeDirectory) -> None:
+        self._ledger, self._node_directory = ledger, node_directory
         self._unready_ms = np.zeros(0)
         self._checked_ms = self._next_entry_ms = ledger.now_ms
 
@@ -308,7 +318,7 @@ class AbsenceRecorder:
         now_ms, state = self._ledger.now_ms, self._ledger.state
         if now_ms < self._checked_ms + _UPDATE_INTERVAL_MS:
             return
-        is_unready = ~self._fleet.find_ready_nodes() | self._find_small_overdue_nodes()
+        is_unready = ~self._node_directory.find_ready_nodes() | self._find_small_overdue_nodes()
         # Counting checks instead of elapsed time keeps a paused leader from blaming the nodes.
         unready_ms = extend_column(self._unready_ms, len(is_unready)) + _UPDATE_INTERVAL_MS
         self._unready_ms, self._checked_ms = unready_ms * is_unready, now_ms
@@ -328,7 +338,7 @@ class AbsenceRecorder:
     def _find_small_overdue_nodes(self) -> NDArray[np.bool_]:
         """Jobs wait for a larger one anyway, and a week on the list would end that silently."""
         is_small, consent = (
-            self._fleet.find_nodes(self._fleet.overdue_names),
+            self._node_directory.find_nodes(self._node_directory.overdue_names),
             self._ledger.state.consent,
         )
         max_count = entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT * len(consent) / 100

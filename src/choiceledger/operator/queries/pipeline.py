@@ -54,7 +54,7 @@ class LeaderContext:
     """recovered_index is this operator's last log index at the end of its recovery."""
 
     ledger: LocalLedger
-    fleet: NodeDirectory
+    node_directory: NodeDirectory
     peers: PeerMonitor
     planners: PlannerCache
     send_to_peer: Callable[[str, PeerMessage], None]
@@ -91,12 +91,12 @@ class QueryPipeline:
         self.invalid_message = ""
         self._context = context
         self._ledger = context.ledger
-        self._fleet = context.fleet
+        self._node_directory = context.node_directory
         self._runs: dict[int, _QueryRun] = {}
         self._target_depth = 1
         # Consecutive queries that had too few nodes or residents, and those that lacked only nodes.
         self._undersized_query_count = self._node_shortage_count = 0
-        self._outage = OutageGate(context.ledger, context.fleet, self.propose_entry)
+        self._outage = OutageGate(context.ledger, context.node_directory, self.propose_entry)
         # Those of the last seal. A frozen node stays ready for seconds, which can be a whole fit.
         self._silent_indices = np.zeros(0, np.intp)
         self._calibrations: dict[int, WeightCalibration] = {}  # By step.
@@ -185,7 +185,7 @@ class QueryPipeline:
                     calibration = self._choose_calibration(job, query)
                     run.sums = SumCollection(
                         self._ledger,
-                        self._fleet,
+                        self._node_directory,
                         context.faults,
                         *arguments,
                         count,
@@ -218,7 +218,9 @@ class QueryPipeline:
     def _take_over_query(self, job: Job, query: Query, time_ms: int) -> _QueryRun | None:
         if query.seal:
             return _QueryRun(len(job.queries), is_sealing=True)
-        if not self._fleet.is_roster_stable or self._find_resumption_failure(job, query, time_ms):
+        if not self._node_directory.is_roster_stable or self._find_resumption_failure(
+            job, query, time_ms
+        ):
             return None
         self._opened_ms = self._ledger.now_ms
         return _QueryRun(len(job.queries))
@@ -236,20 +238,21 @@ class QueryPipeline:
             # second seal would unmask the query for another cohort.
             return "the leader has restarted since the query opened"
         if (
-            self._fleet.is_roster_stable
-            and self._fleet.count_nodes_ready_since(query.index) < query.entry.minimum_node_count
+            self._node_directory.is_roster_stable
+            and self._node_directory.count_nodes_ready_since(query.index)
+            < query.entry.minimum_node_count
         ):
             return "the leader changed and too few of its nodes are ready"
         return ""
 
     def _prepare_first_query(self, job: Job, time_ms: int) -> bool:
         """Return whether a job without queries may open one. Otherwise it may be paused."""
-        if not (self._fleet.is_roster_stable and self._outage.admit_query(job, time_ms)):
+        if not (self._node_directory.is_roster_stable and self._outage.admit_query(job, time_ms)):
             return False
-        changed_ms = max(self._fleet.arrival_ms, self._outage.ended_ms)
+        changed_ms = max(self._node_directory.arrival_ms, self._outage.ended_ms)
         if self._ledger.now_ms < self._resume_ms and changed_ms <= self._opened_ms:
             return False
-        if not self._fleet.summary.ready_node_count:
+        if not self._node_directory.summary.ready_node_count:
             self._pause_job(job, "cohort too small: no data node is reachable", time_ms)
             return False
         is_rate_limited = self._ledger.state.jobs.rate_limit.is_limited(job, time_ms)
@@ -264,10 +267,10 @@ class QueryPipeline:
         A batch opens one query, because a revocation waits while earlier entries are applied.
         """
         max_depth = min(self._target_depth, self._ledger.state.queue.compute_query_limit(job))
-        if depth >= max_depth or not self._fleet.is_roster_stable:
+        if depth >= max_depth or not self._node_directory.is_roster_stable:
             return
         plan = self._context.planners.propose_query(job)
-        if plan is None or not self._fleet.get_assignments():
+        if plan is None or not self._node_directory.get_assignments():
             return
         # Only the next step's plan allows for void results, so a later one may exceed the budget.
         if depth and plan.rho_units > job.remaining_rho_units - job.unsealed_rho_units:
@@ -301,7 +304,7 @@ class QueryPipeline:
             reason = self._find_resumption_failure(job, query, time_ms)
         elif run.sums is None:
             reason = "the ledger rejected its seal"
-        elif run.sums.view_id != self._fleet.view.view_id:
+        elif run.sums.view_id != self._node_directory.view.view_id:
             reason = "the operators' keys changed"
         elif run.sums.needs_lost_relay and not run.sums.is_complete:
             reason = "a relay was lost with too many of the nodes or residents"

@@ -21,8 +21,8 @@ class RollbackDetector:
         """Return whether the node may be answered. Confirm a read and require checkpoint first."""
         ledger, state = self._ledger, self._ledger.state
         if (
-            not (checkpoint and state.vouch_count)
-            or checkpoint.vouch_count < state.rollback_vouch_number
+            not (checkpoint and state.recovery_count)
+            or checkpoint.recovery_count < state.rollback_recovery_number
             or not get_format_rules(state.format_version).records_rollbacks
             or has_checkpoint(state, ledger.replica.get_hash, checkpoint)
         ):

@@ -67,7 +67,7 @@ class SumCollection:
     def __init__(
         self,
         ledger: LocalLedger,
-        fleet: NodeDirectory,
+        node_directory: NodeDirectory,
         faults: FaultRecorder,
         send: Callable[[str, OperatorToRelay], None],
         job: Job,
@@ -78,13 +78,18 @@ class SumCollection:
         omitted_names: frozenset[str],
     ) -> None:
         """spare_count is how many eligible residents the seal may leave unreachable."""
-        self.view_id, self.calibration = fleet.view.view_id, calibration
+        self.view_id, self.calibration = node_directory.view.view_id, calibration
         self.has_answered = np.zeros(len(ledger.state.registry.nodes), np.bool_)
         self.represented_count = 0.0
         self._is_late = np.zeros_like(self.has_answered)
         self._sent_cutoffs: dict[str, QueryCutoff] = {}
-        self._ledger, self._fleet, self._send, self._query = ledger, fleet, send, query
-        self._assignments, self._faults = fleet.get_assignments(), faults
+        self._ledger, self._node_directory, self._send, self._query = (
+            ledger,
+            node_directory,
+            send,
+            query,
+        )
+        self._assignments, self._faults = node_directory.get_assignments(), faults
         self._repeated_names: set[str] = set()
         self._cohort_checksums: dict[str, tuple[bytes, int]] = {}
         self._started_ms, self._max_work_size = ledger.now_ms, 0
@@ -173,7 +178,7 @@ class SumCollection:
     def tick(self) -> None:
         now_ms = self._ledger.now_ms
         for relay_name in list(self._unanswered):
-            if not self._fleet.is_relay_alive(relay_name) or now_ms >= self._deadline_ms:
+            if not self._node_directory.is_relay_alive(relay_name) or now_ms >= self._deadline_ms:
                 self._drop_relay(relay_name)
         if now_ms >= self._retry_ms:
             self._retry_ms, self._sent_cutoffs = now_ms + _BATCH_RETRY_INTERVAL_MS, {}

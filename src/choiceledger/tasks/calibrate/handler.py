@@ -48,7 +48,7 @@ from choiceledger.tasks.handlers import (
     Rows,
     TaskKind,
 )
-from choiceledger.tasks.ratios.cap_search import DEFAULT_EFFORT, HIGH_EFFORT
+from choiceledger.tasks.ratios.cap_search import DEFAULT_SEARCH_PLAN, LONG_SEARCH_PLAN
 from choiceledger.tasks.ratios.estimates import RatioEstimate
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import validate_size
@@ -139,7 +139,7 @@ class Calibration(ModelAnalysis):
             estimator.arguments = {"shifts": shifts.tolist()}
         # A few large weights that the cap omits would bias every later forecast.
         yield from estimator.choose_caps(
-            HIGH_EFFORT if self.model.weight_column else DEFAULT_EFFORT
+            LONG_SEARCH_PLAN if self.model.weight_column else DEFAULT_SEARCH_PLAN
         )
         if len(self._groups):
             yield from estimator.measure_sums(_FIRST_PART_FRACTION)

@@ -67,13 +67,13 @@ def can_confirm_cohort(context: JobContext) -> bool:
     return present_count - 3 * noise >= compute_count_threshold(noise, rho_units)
 
 
-def confirm_count(name: str, budget_share: float) -> QuerySequence[bool]:
+def confirm_count(name: str, budget_fraction: float) -> QuerySequence[bool]:
     """Return whether enough residents have the word 0.5, not -0.5, in the block with name.
 
-    budget_share is the part of the remaining budget that the caller's results would take.
+    budget_fraction is the part of the remaining budget that the caller's results would take.
     """
     for share in _ATTEMPT_BUDGET_SHARES:
-        answer = yield Query(COUNT_STAGE, budget_share * share, (Block(name, 1, 0.5),))
+        answer = yield Query(COUNT_STAGE, budget_fraction * share, (Block(name, 1, 0.5),))
         [offset], noise = answer.releases[name].sum_layers()
         threshold = compute_count_threshold(answer.cohort_size * noise, answer.rho_units)
         if answer.cohort_size * (offset + 0.5) >= threshold:

@@ -57,7 +57,7 @@ def estimate_mean_norm(norms: Release) -> float:
     return max(float(mean.values[0]), 0.0) * mean.is_detected
 
 
-def get_share_noise(norms: Release) -> float:
+def get_fraction_noise(norms: Release) -> float:
     """Return the noise in the share of the residents that one layer holds."""
     return float(norms.noise[0] / norms.knots[0])
 
@@ -74,7 +74,7 @@ def estimate_scores(scores: Release, norms: Release, min_cap: float) -> ClippedM
     The cap is at the end of the measured tail. A resident counts for exactly the cap up to the last
     layer that is read, and for less beyond it.
     """
-    share = 2 * get_share_noise(norms)
+    share = 2 * get_fraction_noise(norms)
     cap = estimate_clipped_mean(scores, norms, capped_share=share, min_cap=min_cap).cap
     count = int(np.searchsorted(scores.knots, cap)) + 1 + _SPARE_LAYER_COUNT
     lower = Release(scores.layers[:count], scores.noise[:count], scores.knots[:count])

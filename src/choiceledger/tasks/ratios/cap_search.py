@@ -21,7 +21,7 @@ from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.tasks.common.norms import estimate_quantile, get_share_noise
+from choiceledger.tasks.common.norms import estimate_quantile, get_fraction_noise
 from choiceledger.tasks.handlers import Query, QuerySequence
 
 CAP_STAGE = "caps"
@@ -55,7 +55,7 @@ _MAX_TAIL_FACTOR = 6.0
 _TOTAL_MARGIN, _MIN_TOTAL_FACTOR = 1.5, 4.0
 
 
-class SearchEffort(NamedTuple):
+class CapSearchPlan(NamedTuple):
     """The test misses a group of group_score times the first count's noise at about miss_rate.
 
     After max_query_count queries, a log-likelihood ratio of final_threshold reports a group.
@@ -67,9 +67,9 @@ class SearchEffort(NamedTuple):
     final_threshold: float
 
 
-DEFAULT_EFFORT = SearchEffort(1.7, 0.1, 6, 2.3)
+DEFAULT_SEARCH_PLAN = CapSearchPlan(1.7, 0.1, 6, 2.3)
 # It finds 30 residents in place of 45 at epsilon 1, for about 35% of the budget in place of 21%.
-HIGH_EFFORT = SearchEffort(1.25, 0.04, 9, 0.8)
+LONG_SEARCH_PLAN = CapSearchPlan(1.25, 0.04, 9, 0.8)
 
 
 @dataclass(frozen=True)
@@ -98,7 +98,7 @@ def choose_first_bound(norms: Release, is_total: bool = False) -> float | None:
     The main query has less noise than norms, so the tail is continued from two quantiles that
     stand clear of that noise. A tail that ends abruptly is not continued.
     """
-    noise = get_share_noise(norms)
+    noise = get_fraction_noise(norms)
     outer_share = min(_OUTER_SCORE * noise, _MAX_OUTER_SHARE)
     inner_share = min(_INNER_SCORE * noise, _MAX_INNER_SHARE)
     if not (outer := estimate_quantile(norms, outer_share)):
@@ -115,23 +115,26 @@ def compute_total_floor(norms: Release, mean_norm: float) -> float:
     Noise can make a quantile of norms several times too low, and a low cap both lowers a total and
     narrows its interval. So the mean replaces the quantiles as far as noise hides them.
     """
-    hidden_fraction = min(_OUTER_SCORE * get_share_noise(norms) / _MAX_OUTER_SHARE, 1)
+    hidden_fraction = min(_OUTER_SCORE * get_fraction_noise(norms) / _MAX_OUTER_SHARE, 1)
     return _MIN_TOTAL_FACTOR * mean_norm * hidden_fraction
 
 
 def search_caps(
-    bounds: Mapping[str, float], effort: SearchEffort = DEFAULT_EFFORT
+    bounds: Mapping[str, float], search_plan: CapSearchPlan = DEFAULT_SEARCH_PLAN
 ) -> QuerySequence[dict[str, Cap]]:
     """Return a cap of at least each of bounds. Nodes answer with `compute_cap_words`."""
     caps = {name: Cap(bound) for name, bound in bounds.items()}
     precisions, weighted_sums = dict.fromkeys(bounds, 0.0), dict.fromkeys(bounds, 0.0)
     open_bounds, group_counts, first_noise = dict(bounds), {}, 0.0
-    for index in range(effort.max_query_count):
+    for index in range(search_plan.max_query_count):
         fraction = _STEP_FRACTION / (1 - index * _STEP_FRACTION)
         counts, noise = yield from _count_residents(open_bounds, _DETECTION_SPAN, fraction)
         first_noise = first_noise or noise
-        is_last, alternative = index + 1 == effort.max_query_count, effort.group_score * first_noise
-        threshold = effort.final_threshold if is_last else -math.log(_FALSE_ALARM_RATE)
+        is_last, alternative = (
+            index + 1 == search_plan.max_query_count,
+            search_plan.group_score * first_noise,
+        )
+        threshold = search_plan.final_threshold if is_last else -math.log(_FALSE_ALARM_RATE)
         for name, count in counts.items():
             precisions[name] += noise**-2
             weighted_sums[name] += count * noise**-2
@@ -141,7 +144,7 @@ def search_caps(
                 caps[name] = Cap(open_bounds.pop(name), 0.0, count, precisions[name] ** -0.5)
                 if count > _MIN_INCLUDED_SCORE * first_noise:
                     group_counts[name] = count
-            elif log_ratio < math.log(effort.miss_rate):
+            elif log_ratio < math.log(search_plan.miss_rate):
                 del open_bounds[name]
     located = yield from locate_groups({name: bounds[name] for name in group_counts}, group_counts)
     return caps | {name: Cap(bound, group_counts[name]) for name, bound in located.items()}

@@ -27,16 +27,16 @@ from choiceledger.tasks.common.norms import (
     MIN_SIGNAL_RATIO,
     estimate_mean_norm,
     estimate_quantile,
-    get_share_noise,
+    get_fraction_noise,
     read_norms,
 )
 from choiceledger.tasks.common.segment_counts import confirm_segments
 from choiceledger.tasks.handlers import Answer, Flags, Query, QuerySequence, add_arguments
 from choiceledger.tasks.ratios import queries as ratio_queries
 from choiceledger.tasks.ratios.cap_search import (
-    DEFAULT_EFFORT,
+    DEFAULT_SEARCH_PLAN,
     Cap,
-    SearchEffort,
+    CapSearchPlan,
     choose_first_bound,
     compute_total_floor,
     locate_groups,
@@ -132,7 +132,7 @@ class RatioEstimator:
         for ratio in self._cell_counts:
             self._record_pairs(ratio, _get_release(answer, Part.PAIRS, ratio))
 
-    def choose_caps(self, effort: SearchEffort = DEFAULT_EFFORT) -> QuerySequence[None]:
+    def choose_caps(self, search_plan: CapSearchPlan = DEFAULT_SEARCH_PLAN) -> QuerySequence[None]:
         names = {ratio: Part.RESIDUALS.format_name(ratio) for ratio in self._cell_counts}
         blocks = tuple(
             ratio_queries.create_residual_norm_block(ratio, self._bounds[name])
@@ -145,13 +145,15 @@ class RatioEstimator:
             min_cap = self._compute_min_cap(ratio, answer.releases[name])
             self._bounds[name] = max(bound or self._bounds[name], min_cap)
         bounds = {name: self._bounds[name] for ratio, name in names.items() if ratio.is_reported}
-        caps = yield from add_arguments(search_caps(bounds, effort), self._get_arguments())
+        caps = yield from add_arguments(search_caps(bounds, search_plan), self._get_arguments())
         self._bounds |= {name: cap.bound for name, cap in caps.items()}
         for ratio, name in names.items():
             self.estimates[ratio.name].caps = (caps.get(name, Cap(self._bounds[name])),)
             if gradient := self._scales[ratio].gradient:
                 noise = (
-                    _SUM_NOISE_RATIO * get_share_noise(answer.releases[name]) * self._bounds[name]
+                    _SUM_NOISE_RATIO
+                    * get_fraction_noise(answer.releases[name])
+                    * self._bounds[name]
                 )
                 self._costs |= ratio_queries.divide_costs(ratio, gradient / noise)
             self._bounds[Part.SQUARES.format_name(ratio)] = self._bounds[name] ** 2
@@ -378,7 +380,7 @@ def _get_release(answer: Answer, part: Part, ratio: Ratio) -> Release:
 
 
 def _find_rough_bound(norms: Release) -> float:
-    share = min(_CENTRE_CAPPED_SCORE * get_share_noise(norms), _MAX_CENTRE_CAPPED_SHARE)
+    share = min(_CENTRE_CAPPED_SCORE * get_fraction_noise(norms), _MAX_CENTRE_CAPPED_SHARE)
     return estimate_quantile(norms, max(share, _CENTRE_CAPPED_SHARE))
 
 

@@ -371,7 +371,7 @@ def _read_mean(
     release: Release, capped_score: float = _ROW_CAPPED_SCORE
 ) -> tuple[FloatArray, float]:
     mean = estimate_clipped_mean(
-        release, capped_share=capped_score * norms.get_share_noise(release)
+        release, capped_share=capped_score * norms.get_fraction_noise(release)
     )
     return mean.values, math.sqrt(mean.variance.mean())
 

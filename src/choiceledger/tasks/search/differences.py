@@ -20,7 +20,7 @@ from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import StepResult
-from choiceledger.tasks.common.norms import estimate_mean_norm, get_share_noise
+from choiceledger.tasks.common.norms import estimate_mean_norm, get_fraction_noise
 from choiceledger.tasks.search.base_fits import BaseFit
 from choiceledger.tasks.search.members import MemberSearch, Tail
 from choiceledger.tasks.search.session import SearchSession
@@ -203,7 +203,7 @@ class _Rounds:
         limit = _MAX_VARIATION_DISTANCE * math.sqrt(self.base.trip_count)
         if np.linalg.norm(step) > max(limit, 2 * np.trace(self.base.covariance) ** 0.5):
             return False
-        has_variation = member.has_curvature or not member.needs_curvature
+        has_variation = member.has_hessian or not member.needs_hessian
         return member.is_distant or (has_variation and member.error_variance < tolerance)
 
     def _run_round(
@@ -215,7 +215,7 @@ class _Rounds:
         is_steering: bool,
     ) -> Procedure[None]:
         base, session = self.base, self.session
-        flags = tuple(member.needs_curvature and not is_steering for member in members)
+        flags = tuple(member.needs_hessian and not is_steering for member in members)
         embeddings = np.array([member.spread_embedding() for member in members])
         differences = ScoreDifferences(
             base.scales.coordinates, base.point, base.axes, mixing.matrix, embeddings, flags
@@ -232,7 +232,7 @@ class _Rounds:
                 releases.get("curvatures", releases["variances"]),
             )
         )
-        hidden_share = _HIDDEN_NOISE_RATIO * get_share_noise(releases["variances"])
+        hidden_share = _HIDDEN_NOISE_RATIO * get_fraction_noise(releases["variances"])
         for index, member in enumerate(members):
             ratios = 1 + variances[index] / member.compute_score_variances(context.resident_count)
             member.hidden_share = min(member.hidden_share, hidden_share)
@@ -263,11 +263,11 @@ class _Rounds:
             member.absence_variance = float(2 * absence_factor * square)
 
     def _create_blocks(
-        self, member_count: int, mixed_norm: float, cost: float, has_curvature: bool
+        self, member_count: int, mixed_norm: float, cost: float, has_hessian: bool
     ) -> list[Block]:
         """A batch with fewer members has room for more layers."""
         size, norm = member_count * len(self.base.point), self.norm_factor * mixed_norm
-        names = ("variances", "curvatures")[: 1 + has_curvature]
+        names = ("variances", "curvatures")[: 1 + has_hessian]
         layer_count = min(_MAX_LAYER_WORD_COUNT // size, _MAX_LAYER_COUNT)
         variation_count = max(layer_count // 4, 2)
         layer_count -= len(names) * variation_count

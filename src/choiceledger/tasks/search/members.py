@@ -109,7 +109,7 @@ class MemberSearch:
         error_variance: what the differences add to each axis' variance, noise and extrapolation.
         absence_variance: likewise, for the residents who were absent from their queries.
         variation_point: where the changes of the curvature and the scores' variance were measured.
-        has_curvature: whether that included the curvature.
+        has_hessian: whether that included the curvature.
         hidden_share: the share of the residents whose changes that release could not detect.
     """
 
@@ -121,7 +121,7 @@ class MemberSearch:
     extrapolation_variance: float = 0.0
     absence_variance: float = 0.0
     variation_point: FloatArray | None = None
-    has_curvature: bool = False
+    has_hessian: bool = False
     hidden_share: float = _MAX_HIDDEN_SHARE
     is_overshooting: bool = False
     gradients: list[_Gradient] = field(default_factory=list)
@@ -156,7 +156,7 @@ class MemberSearch:
         """Whether the base's Hessian is too far from this member's to give it intervals."""
         ratios = self._curvature_ratios
         is_changed = ratios.min() < _MIN_CURVATURE_RATIO or ratios.max() > _MAX_CURVATURE_RATIO
-        return self.has_curvature and bool(is_changed)
+        return self.has_hessian and bool(is_changed)
 
     @property
     def has_arrived(self) -> bool:
@@ -169,7 +169,7 @@ class MemberSearch:
         return self.has_arrived and bool((self.incumbent == self.optimum).all())
 
     @property
-    def needs_curvature(self) -> bool:
+    def needs_hessian(self) -> bool:
         """Simulated second differences take three times as long, so they need a sign of change."""
         ratios, (lower, upper) = self._variance_ratios, _ORDINARY_VARIANCE_RATIOS
         is_changed = ratios.min() < lower or ratios.max() > upper
@@ -216,7 +216,7 @@ class MemberSearch:
 
         Without those, the curvature falls with the scores' variance, and does not rise.
         """
-        self.has_curvature = curvature_changes is not None
+        self.has_hessian = curvature_changes is not None
         if curvature_changes is None:
             curvature_changes = np.minimum(variance_ratios - 1, 0)
         ridges = self.ridges

@@ -18,7 +18,7 @@ from choiceledger.queries.clipped_mean import estimate_clipped_mean
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
-from choiceledger.tasks.common.norms import estimate_mean_norm, get_share_noise
+from choiceledger.tasks.common.norms import estimate_mean_norm, get_fraction_noise
 from choiceledger.tasks.search.members import FittedPoint, MemberSearch
 from choiceledger.tasks.search.results import MemberRank
 from choiceledger.tasks.search.session import SearchSession
@@ -170,7 +170,7 @@ def _estimate_uncapped_mean(release: Release, norms: Release) -> tuple[FloatArra
     Long diaries point along the mean, and those with a rare attribute in any direction.
     """
     mean = estimate_clipped_mean(release, norms)
-    excess = mean.cap * max(mean.capped_share, _HIDDEN_NOISE_RATIO * get_share_noise(release))
+    excess = mean.cap * max(mean.capped_share, _HIDDEN_NOISE_RATIO * get_fraction_noise(release))
     # The residents beyond the cap point along the mean about as much as all residents do.
     mean_norm = max(estimate_mean_norm(norms), float(np.linalg.norm(mean.values)), 1e-300)
     direction, size = (

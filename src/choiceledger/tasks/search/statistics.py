@@ -52,7 +52,7 @@ class ScoreDifferences(_Statistic, frozen=True):
         axes: as columns. They whiten the base's Hessian.
         embeddings: shape (member_count, size, size). Each maps a member's point, whose
             parameters are spread over the columns that are not zero, to the base's.
-        has_curvature: per member, whether it takes second differences.
+        has_hessian: per member, whether it takes second differences.
     """
 
     coordinates: Coordinates
@@ -60,7 +60,7 @@ class ScoreDifferences(_Statistic, frozen=True):
     axes: FloatArray
     mixing_matrix: FloatArray
     embeddings: FloatArray
-    has_curvature: tuple[bool, ...]
+    has_hessian: tuple[bool, ...]
 
 
 class MoveQuery(_Statistic, frozen=True, tag="search/moves/1"):
@@ -84,7 +84,7 @@ class MoveQuery(_Statistic, frozen=True, tag="search/moves/1"):
         """Return the parameter sets at which nodes evaluate each resident."""
         if self.differences is None:
             return 2 * len(self.moves)
-        flags = [*self.differences.has_curvature, *set(self.differences.has_curvature)]
+        flags = [*self.differences.has_hessian, *set(self.differences.has_hessian)]
         return sum(2 + len(self.differences.point) * (1 + flag) for flag in flags)
 
 

@@ -127,7 +127,7 @@ class _Iteration:
             coordinates = differences.coordinates
             points = coordinates.convert_to_point(move) + offsets @ differences.axes.T
             probes = coordinates.convert_to_probes(points)
-        self.has_curvature, self._score_weights = ridges is not None, np.linalg.pinv(offsets).T
+        self.has_hessian, self._score_weights = ridges is not None, np.linalg.pinv(offsets).T
         self._candidates = np.vstack([move, incumbent, probes])
         self._draw_count = _DRAW_COUNT if differences else _LAST_MOVE_DRAW_COUNT
         self._anchors = (0, int(not is_near)) + (0,) * len(probes)
@@ -141,12 +141,12 @@ class _Iteration:
             rows,
             self._draw_count,
             self._anchors,
-            needs_second_order=self.has_curvature,
+            needs_second_order=self.has_hessian,
         )
         gains = weights * values.differences
         scores = gains[:, 2:] @ self._score_weights
         curvatures = np.zeros_like(scores)
-        if self.has_curvature:
+        if self.has_hessian:
             curvatures -= np.add(*np.hsplit(gains[:, 2:], 2)) / _SECOND_DIFFERENCE_LENGTH**2
         return -gains[:, 1], scores, curvatures
 
@@ -159,7 +159,7 @@ class _MoveEvaluator:
         self.cache: QueryCache = {}
         probed_ridges: list[FloatArray | None] = [None] * len(moves.moves)
         if differences:
-            axes, flags = differences.axes, differences.has_curvature
+            axes, flags = differences.axes, differences.has_hessian
             self._ridges = np.array([_complete_ridges(axes, x) for x in differences.embeddings])
             probed_ridges = [
                 x if flag else None for x, flag in zip(self._ridges, flags, strict=True)
@@ -201,7 +201,7 @@ class _MoveEvaluator:
             for flag, iteration in self._base_iterations.items()
         }
         base_scores, base_curvatures = np.stack(
-            [bases[flag] for flag in differences.has_curvature], axis=1
+            [bases[flag] for flag in differences.has_hessian], axis=1
         )
         ridges = self._ridges.mT
         changes = {

@@ -7,7 +7,7 @@ import re
 from choiceledger.api import administration as api
 from choiceledger.api.protocol import CHECKPOINT_HEADER, ReadPosition, parse_checkpoint
 from choiceledger.api.times import read_wall_clock_ms
-from choiceledger.consensus.vouching import compute_vouch_number
+from choiceledger.consensus.forced_recovery import compute_recovery_number
 from choiceledger.consortium import validate_added_operators
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger.entries import (
@@ -108,12 +108,14 @@ def find_similar_names(name: str, known_names: set[str]) -> tuple[str, ...]:
     return tuple(candidates[match] for match in matches)
 
 
-async def vouch_for_disks(call: Call) -> api.Vouch:
-    vouch = call.decode_body(api.Vouch)
-    number = call.decode_query(api.VouchQuery).number
-    await call.service.vouch(vouch.names, number or compute_vouch_number(read_wall_clock_ms(), 0))
-    _logger.warning("%s vouched for the disks of %s", call.caller, ", ".join(vouch.names))
-    return vouch
+async def force_recovery(call: Call) -> api.ForcedRecovery:
+    request = call.decode_body(api.ForcedRecovery)
+    number = call.decode_query(api.ForcedRecoveryQuery).number
+    await call.service.force_recovery(
+        request.names, number or compute_recovery_number(read_wall_clock_ms(), 0)
+    )
+    _logger.warning("%s vouched for the disks of %s", call.caller, ", ".join(request.names))
+    return request
 
 
 async def found_ledger(call: Call) -> dict[str, str]:
@@ -126,7 +128,9 @@ async def found_ledger(call: Call) -> dict[str, str]:
 async def merge_histories(call: Call) -> api.MergeResult:
     state, histories = call.service.state, call.decode_body(api.HistoryBatch).histories
     require(
-        state.vouch_count, ErrorCode.FORBIDDEN, "the ledger has had no vouch, so it lacks nothing"
+        state.recovery_count,
+        ErrorCode.FORBIDDEN,
+        "the ledger has had no vouch, so it lacks nothing",
     )
     state.validate_histories(histories)
     if missing := tuple(filter(state.histories.has_effect, histories)):
@@ -166,7 +170,7 @@ def _describe_membership(state: LedgerState) -> api.MembershipDocument:
     membership = state.membership
     return api.MembershipDocument(
         membership.epoch,
-        state.vouch_count,
+        state.recovery_count,
         membership.members,
         tuple(sorted(state.revoked_names)),
         tuple(sorted(state.former_operator_names)),
@@ -192,5 +196,12 @@ ROUTES = (
     ),
     # These are needed exactly when no majority can confirm a read.
     Route("POST", api.FOUNDING_PATH, found_ledger, _ADMINISTRATORS, _CLASS, has_read_barrier=False),
-    Route("POST", api.VOUCH_PATH, vouch_for_disks, _ADMINISTRATORS, _CLASS, has_read_barrier=False),
+    Route(
+        "POST",
+        api.FORCED_RECOVERY_PATH,
+        force_recovery,
+        _ADMINISTRATORS,
+        _CLASS,
+        has_read_barrier=False,
+    ),
 )

@@ -285,7 +285,9 @@ async def set_outage_limits(call: Call) -> bytes:
     job, request = _get_addressed_job(call), call.decode_body(api.OutageRequest)
     read_index = call.decode_query(ReadPosition).read_index
     # While a job is held, a leader of an earlier release takes every node for missing.
-    excludes_nodes = request.exclude_missing_nodes and bool(job.missing_nodes) and not job.is_held
+    excludes_nodes = (
+        request.exclude_missing_nodes and bool(job.missing_nodes) and not job.requires_manual_resume
+    )
     require(
         not excludes_nodes or was_read(job.pause_index, read_index) or find_effect_index(call),
         ErrorCode.VERSION_CONFLICT,

@@ -1,4 +1,4 @@
-"""Finds each parameter's unit from log-likelihoods along a ladder of growing values."""
+"""Finds each parameter's unit from log-likelihoods along a grid of growing values."""
 
 import math
 from collections.abc import Sequence
@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 import scipy
 
-from choiceledger.estimation.measurement.statistics import LADDER_RATIO, FitStatistic
+from choiceledger.estimation.measurement.statistics import GRID_RATIO, FitStatistic
 from choiceledger.estimation.measurement.stencils import Indices
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
@@ -16,8 +16,8 @@ from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, QueryPlan
 
 # Both divide the 63 candidates after the incumbent. They reach attributes of 1e±3 and 1e±7.
-SHORT_LADDER_LENGTH, LONG_LADDER_LENGTH = 9, 21
-_LONG_LADDER_COUNT = (CANDIDATE_COUNT - 1) // LONG_LADDER_LENGTH
+SHORT_GRID_LENGTH, LONG_GRID_LENGTH = 9, 21
+_LONG_GRID_COUNT = (CANDIDATE_COUNT - 1) // LONG_GRID_LENGTH
 # No budget is spent to find the unit of an indicator that a smaller share of the residents have.
 _MIN_NONZERO_FRACTION = 0.002
 # The cost of counting the holders of large hidden attributes, the count over its noise from which
@@ -25,7 +25,7 @@ _MIN_NONZERO_FRACTION = 0.002
 _LARGE_COUNT_SHARE, _LARGE_COUNT_Z, _MAX_LARGE_UNIT_SHARE = 0.02, 2.3, 0.2
 # A lognormal coefficient with this mu changes no utility.
 _NEGLIGIBLE_MU = -24.0
-# A trip bends a ladder where the standard deviation of its utilities reaches about this: 1.15
+# A trip bends a grid where the standard deviation of its utilities reaches about this: 1.15
 # for a constant, and 2.3 for a normal attribute.
 BEND_UTILITY = 1.6
 
@@ -46,7 +46,7 @@ def create_null_parameters(model: Model) -> FloatArray:
 
 
 def find_integrated_names(model: Model) -> list[str]:
-    """Return the parameters whose ladders change a coefficient with a nonzero variance."""
+    """Return the parameters whose grids change a coefficient with a nonzero variance."""
     names = []
     for item in model.random_coefficients:
         stddev = item.standard_deviation
@@ -61,32 +61,32 @@ def compute_peak_threshold(noise: float) -> float:
     return -float(scipy.special.ndtri(TUNING.significance_level)) * math.sqrt(2) * noise
 
 
-def measure_ladders(
+def measure_geometric_grids(
     session: FitSession,
     indices: Indices,
-    ladder_length: int,
+    grid_length: int,
     share: float,
     other_blocks: Sequence[Block] = (),
 ) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
-    """Climb a ladder for each of the parameters at indices, from the null parameters, in one query.
+    """Climb a grid for each of the parameters at indices, from the null parameters, in one query.
 
     Returns:
         For each, the typical standard deviation of its attribute across a trip's alternatives, or
         NaN if noise hides it; the mass of residents with that value; and other_blocks' releases.
     """
-    ladder_count = (CANDIDATE_COUNT - 1) // ladder_length
-    iteration_count = math.ceil(len(indices) / ladder_count)
-    slots = np.resize(np.arange(len(indices)), iteration_count * ladder_count)
-    lengths = np.power(LADDER_RATIO, np.arange(ladder_length) - ladder_length // 2)
+    grid_count = (CANDIDATE_COUNT - 1) // grid_length
+    iteration_count = math.ceil(len(indices) / grid_count)
+    slots = np.resize(np.arange(len(indices)), iteration_count * grid_count)
+    lengths = np.power(GRID_RATIO, np.arange(grid_length) - grid_length // 2)
     # The clip divides a resident's vector among the attributes that the resident has.
     clip_norm = 0.7 * math.sqrt(iteration_count)
-    block = Block("unit_histograms", len(slots) * (ladder_length - 1), clip_norm, share)
-    # A parameter that has several ladders still has distinct candidates.
-    factors = 1 + np.arange(len(slots)) % ladder_count / CANDIDATE_COUNT
+    block = Block("unit_histograms", len(slots) * (grid_length - 1), clip_norm, share)
+    # A parameter that has several grids still has distinct candidates.
+    factors = 1 + np.arange(len(slots)) % grid_count / CANDIDATE_COUNT
     plan = _create_plan(session, indices[slots], np.outer(factors, lengths), (block, *other_blocks))
     releases, _ = yield from session.run_plan(plan)
     histograms = releases[block.name]
-    masses, counts = np.zeros((len(indices), ladder_length - 1)), np.bincount(slots)
+    masses, counts = np.zeros((len(indices), grid_length - 1)), np.bincount(slots)
     np.add.at(masses, slots, histograms.layers.reshape(len(slots), -1))
     noise = histograms.noise[0] / np.sqrt(counts)
     return *_locate_peaks(masses / counts[:, None], noise, lengths), releases
@@ -95,34 +95,34 @@ def measure_ladders(
 def measure_hidden_units(
     session: FitSession, indices: Indices
 ) -> Procedure[tuple[FloatArray, FloatArray]]:
-    """Climb long ladders. Return the first two results of `measure_ladders`.
+    """Climb long grids. Return the first two results of `measure_geometric_grids`.
 
     An attribute that stays hidden is taken for an indicator. If it is much larger, its holders are
     distant in every later release, and spoil the Hessian of all parameters. One scalar counts such
     holders for a sixteenth of the cost of locating them, so only they cause that cost.
     """
 
-    def compute_ladder_share(ladder_count: int, nonzero_fraction: float) -> float:
+    def compute_grid_fraction(grid_count: int, nonzero_fraction: float) -> float:
         noise = nonzero_fraction / compute_peak_threshold(1.0)
-        return session.compute_share(math.sqrt(ladder_count), noise)
+        return session.compute_budget_fraction(math.sqrt(grid_count), noise)
 
-    share = min(compute_ladder_share(len(indices), _MIN_NONZERO_FRACTION), TUNING.scale_share)
-    groups = np.array_split(indices, math.ceil(len(indices) / _LONG_LADDER_COUNT))
+    share = min(compute_grid_fraction(len(indices), _MIN_NONZERO_FRACTION), TUNING.scale_fraction)
+    groups = np.array_split(indices, math.ceil(len(indices) / _LONG_GRID_COUNT))
     block = Block("has_large_attribute", 1, 1 / 2, _LARGE_COUNT_SHARE / len(groups))
-    spare_share, results = _MAX_LARGE_UNIT_SHARE, []
+    spare_fraction, results = _MAX_LARGE_UNIT_SHARE, []
     for group in groups:
-        stddevs, masses, releases = yield from measure_ladders(
-            session, group, LONG_LADDER_LENGTH, share / len(groups), [block]
+        stddevs, masses, releases = yield from measure_geometric_grids(
+            session, group, LONG_GRID_LENGTH, share / len(groups), [block]
         )
         [mean], noise = releases[block.name].sum_layers()
         is_hidden, fraction = np.isnan(stddevs), float(mean) + 1 / 2
         is_explained = (stddevs[~is_hidden] > BEND_UTILITY).any()
         if is_hidden.any() and fraction > _LARGE_COUNT_Z * noise and not is_explained:
-            cost = min(2 * compute_ladder_share(is_hidden.sum(), fraction), spare_share)
+            cost = min(2 * compute_grid_fraction(is_hidden.sum(), fraction), spare_fraction)
             if cost > share:
-                spare_share -= cost
-                stddevs[is_hidden], masses[is_hidden], _ = yield from measure_ladders(
-                    session, group[is_hidden], LONG_LADDER_LENGTH, cost
+                spare_fraction -= cost
+                stddevs[is_hidden], masses[is_hidden], _ = yield from measure_geometric_grids(
+                    session, group[is_hidden], LONG_GRID_LENGTH, cost
                 )
         results.append((stddevs, masses))
     stddevs, masses = np.hstack(results)
@@ -151,7 +151,7 @@ def _create_plan(
     curved_names = find_integrated_names(session.model)
     limits = tuple(1.0 if item.name in curved_names else math.inf for item in parameters)
     return session.create_plan(
-        FitStatistic(blocks, ladder_limits=limits, has_null_incumbent=session.is_first_start),
+        FitStatistic(blocks, grid_limits=limits, has_null_incumbent=session.is_first_start),
         [session.incumbent, *candidates.reshape(-1, len(session.incumbent))],
     )
 
@@ -170,7 +170,7 @@ def _locate_peaks(
     thresholds = compute_peak_threshold(1.0) * noise
     is_found = totals > thresholds
     totals = np.where(is_found, totals, thresholds / 2)
-    if len(lengths) == SHORT_LADDER_LENGTH:
+    if len(lengths) == SHORT_GRID_LENGTH:
         # The end bins also hold whatever lies beyond them.
         is_found &= (positions > 1 / 2) & (positions < masses.shape[1] - 3 / 2)
-    return np.where(is_found, BEND_UTILITY / (lengths[0] * LADDER_RATIO**positions), np.nan), totals
+    return np.where(is_found, BEND_UTILITY / (lengths[0] * GRID_RATIO**positions), np.nan), totals

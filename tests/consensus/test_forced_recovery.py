@@ -7,10 +7,10 @@ from tests.consensus.helpers import restart_operator, start_cluster
 from tests.deterministic.disk import EMPTY_IMAGE
 
 
-def vouch_for(survivors):
+def force_recovery_of(survivors):
     for operator in survivors:
         operator.start()
-        operator.vouch([survivor.name for survivor in survivors])
+        operator.force_recovery([survivor.name for survivor in survivors])
 
 
 @pytest.mark.parametrize("operator_count", [3, 5, 7])
@@ -18,17 +18,17 @@ def test_vouching_for_a_majority_commits_a_new_epoch(operator_count):
     cluster, _, followers = start_cluster(operator_count)
     entry = cluster.commit_payload(b"saved")
     cluster.crash(cluster.members)
-    vouch_for(followers[: operator_count // 2 + 1])
+    force_recovery_of(followers[: operator_count // 2 + 1])
     replica = cluster.wait_for_leader().replica
     assert replica.get_hash(entry.index) == entry.hash
-    assert (replica.membership.epoch, replica.membership.vouch_count) == (2, 1)
+    assert (replica.membership.epoch, replica.membership.recovery_count) == (2, 1)
 
 
 def test_vouching_works_beside_an_operator_that_never_stopped():
     cluster, leader, (restarted, dead) = start_cluster(3)
     cluster.crash([restarted, dead])
-    vouch_for([leader, restarted])
-    cluster.wait_until(lambda: cluster.log.memberships[-1].vouch_count == 1, "vouched epoch")
+    force_recovery_of([leader, restarted])
+    cluster.wait_until(lambda: cluster.log.memberships[-1].recovery_count == 1, "vouched epoch")
 
 
 def test_vouching_needs_a_majority_of_disks_that_are_not_empty():
@@ -38,16 +38,16 @@ def test_vouching_needs_a_majority_of_disks_that_are_not_empty():
     b.restore_disk(EMPTY_IMAGE)
     restart_operator(a)
     with pytest.raises(MembershipError, match="at least 2 of the 3"):
-        a.vouch(["A"])
+        a.force_recovery(["A"])
     with pytest.raises(MembershipError, match="Z: not an operator"):
-        a.vouch(["A", "Z"])
-    a.vouch(["A", "B"])
+        a.force_recovery(["A", "Z"])
+    a.force_recovery(["A", "B"])
     b.start()
     cluster.run_for(5000)
     assert not a.replica.is_recovered
     for operator in (a, b):
         with pytest.raises(MembershipError, match="B: its ledger is empty"):
-            operator.vouch(["A", "B"])
+            operator.force_recovery(["A", "B"])
 
 
 def start_survey_with_old_vouched_disks():
@@ -69,7 +69,7 @@ def start_survey_with_old_vouched_disks():
 
 def test_vouching_during_the_second_round_keeps_a_commit_reported_in_the_first():
     cluster, _, survivors, entry = start_survey_with_old_vouched_disks()
-    vouch_for(survivors)
+    force_recovery_of(survivors)
     cluster.run_for(RECOVERY_TIMEOUT_MS * 2 / 3)
     cluster.network.heal()
     assert cluster.wait_for_leader().replica.get_hash(entry.index) == entry.hash
@@ -80,8 +80,8 @@ def test_vouching_completes_when_an_operator_stops_after_its_first_report():
     cluster, holder, survivors, _ = start_survey_with_old_vouched_disks()
     holder.crash()
     cluster.forget_commits()
-    vouch_for(survivors)
-    cluster.wait_until(lambda: cluster.log.memberships[-1].vouch_count == 1, "vouched epoch")
+    force_recovery_of(survivors)
+    cluster.wait_until(lambda: cluster.log.memberships[-1].recovery_count == 1, "vouched epoch")
 
 
 def fork_by_vouching_for_old_disks(has_absent_commits: bool):
@@ -104,7 +104,7 @@ def fork_by_vouching_for_old_disks(has_absent_commits: bool):
     cluster.forget_commits()
     for survivor in survivors:
         survivor.restore_disk(images[survivor])
-    vouch_for(survivors)
+    force_recovery_of(survivors)
     assert cluster.commit_payload(b"vouched").index == commit_index + 2
     cluster.network.heal()
     return cluster, absent

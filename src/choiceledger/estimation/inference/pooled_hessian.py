@@ -22,7 +22,7 @@ from choiceledger.queries.radial_code import FloatArray
 
 
 @dataclass(frozen=True)
-class PooledCurvature:
+class PooledHessian:
     """Means over the residents, along the axes of the last measurement's basis.
 
     Attributes:
@@ -39,13 +39,13 @@ class PooledCurvature:
     far_moment: FloatArray
 
 
-def pool_curvature(
+def pool_hessians(
     scales: Scales,
     measurements: Sequence[Measurement],
     transforms: FloatArray,
     offsets: FloatArray,
     third_derivative: float,
-) -> PooledCurvature:
+) -> PooledHessian:
     """Per measurement, transforms map derivatives to the last axes, and offsets lie along them."""
     basis = measurements[-1].basis
     indices = [index for index, item in enumerate(measurements) if "hessian" in item.releases]
@@ -70,7 +70,7 @@ def pool_curvature(
     releases = [item.releases["score_outer_product"] for item in selected]
     release, _ = _pool_matrices(releases, transforms / basis.score_scales[:, None], errors)
     products = estimate_matrix(release, trusts_basis=True)
-    return PooledCurvature(hessian, products, selected, deviations, far_moment)
+    return PooledHessian(hessian, products, selected, deviations, far_moment)
 
 
 def _measure_disagreements(
@@ -117,7 +117,7 @@ def _localize_hessian(
         squares = (steps @ hessian.vectors) ** 2 / expected[:, None]
         ratios.append(squares @ hessian.floor_values())
         variances.append(2 * np.vecdot(squares @ hessian.variances, squares))
-    changes = TUNING.curvature_slope * offsets @ nonlinearity.gauges.T
+    changes = TUNING.curvature_slope * offsets @ nonlinearity.scaling_matrix.T
     local, overall = (
         np.average(np.maximum(ratios, 1 / 16), 0, weights[:, None] / (1 + squares / variances))
         for squares in (changes**2, 0 * changes)
