@@ -33,7 +33,7 @@ def test_recurring_anchors_take_fewer_newton_steps_whatever_their_probes(monkeyp
     problem, step_counts = Problem([Taste(0.5, 0.8)], [150]), []
 
     def record_steps(table, batch, evaluate_batch=likelihood.evaluate_batch):
-        step_counts.append(batch.search_plan.iteration_counts[0].tolist())
+        step_counts.append(batch.sampling_plan.iteration_counts[0].tolist())
         assert batch.modes.all() == (len(step_counts) > 1)
         evaluate_batch(table, batch)
 

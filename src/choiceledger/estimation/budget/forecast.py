@@ -39,7 +39,7 @@ class Forecast(msgspec.Struct, frozen=True):
             resident is extreme.
         standard_error_ratio: the reported standard error over that of a non-private fit, likewise.
         effective_resident_count: the size of a non-private survey of the same precision.
-        budget_fraction: the part of the requested budget that the fit will spend.
+        budget_share: the part of the requested budget that the fit will spend.
         heavy_tail_error_ratio: standard_error_ratio if extreme residents are common.
         precision_note: why the two differ.
     """
@@ -48,7 +48,7 @@ class Forecast(msgspec.Struct, frozen=True):
     noise_ratio: float
     standard_error_ratio: float
     effective_resident_count: int
-    budget_fraction: float
+    budget_share: float
     heavy_tail_error_ratio: float
     precision_note: str
     warnings: tuple[str, ...] = ()
@@ -103,7 +103,7 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
         noise_ratio=math.sqrt(variance),
         standard_error_ratio=ratios[0],
         effective_resident_count=round(context.resident_count / ratios[0] ** 2),
-        budget_fraction=share,
+        budget_share=share,
         heavy_tail_error_ratio=ratios[1],
         precision_note=note,
         warnings=tuple(warnings),

@@ -64,7 +64,7 @@ class SamplingPlan(NamedTuple):
 
 
 class Batch(NamedTuple):
-    """The inputs and outputs of one call. From `effort` on, arrays have one row per resident."""
+    """The inputs and outputs of one call. From `sampling_plan` on, a row is a resident."""
 
     candidates: Candidates
     probes: Probes  # Around candidate 0.
