@@ -26,6 +26,18 @@ The first three were rejected on paper. [Cutting off slow nodes](slow-nodes.md) 
 An omitted node still gets every query. The stragglers' probes do not work across jobs, since a short job ends before its probe does. So at first every query gave the node half of the peers'
 time again, and fits of 7.7 s took 9.8 and 10.4 beside a hung node. Now only one query every 10 s does. A sound node that is always over 1.5 times slower than the rest gets a whole deadline every 10 minutes.
 
+That interval was too simple. A node that recovered between two jobs missed the next job's first query whenever it answered after the others on its relay, and an analysis may have no other.
+The fault test was given a pause of 10 s instead of a fix, which was wrong; it has its original timing again. A relay cannot know of a recovery without a signal or a wait:
+
+| Option | Cost, or why not |
+|---|---|
+| The node reports that its worker is blocked | Free for a hang, but it shows the steps' boundaries, and says nothing about a slow node |
+| The relay sends a second sum if the node answers before the seal | Free, but a node that answers last of all still misses it |
+| Every query waits half as long again | 27 to 35% of every fit, as above |
+| **A job's first query waits for 1/n of its time more, after n answers** | Chosen. That is the mean interval between answers. Among 40 simulated nodes a hung one costs a later job at most one tick of 25 ms |
+
+Later queries need no wait, since an answer clears the node even if it arrives after the relay's sum.
+
 **A wrong guess.** The first version predicted from the peers' latency. The simulation passed, and the history checker's run found a hung node after 25.8 s
 instead of 9: with 12 queries in flight, latency is mostly queueing. A query's time now starts when the peers finished its predecessor.
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from choiceledger.api.health import Impairment
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
+from choiceledger.relay.core import TICK_INTERVAL_MS
 from tests.deterministic import fixtures
 from tests.deterministic.network import NetworkConditions
 from tests.deterministic.test_scenarios import start_system
@@ -149,10 +150,37 @@ def test_recovered_node_returns_to_the_cohort(scoring_ms):
     if scoring_ms > SCORING_MS:
         for relay in loaded.system.relays.values():
             relay.core._clock.elapsed_ms += 600_000
-    loaded.system.run_for(10_000)
+        loaded.system.run_for(5000)
     assert loaded.time_job(step_count=1)[1].steps[-1].node_count == 6
     assert loaded.time_job()[1].steps[-1].node_count == 6
     assert not list_overdue_names(loaded.system)
+
+
+@pytest.mark.parametrize("pause_ms", [0, 1000, 5000])
+def test_recovered_node_that_answers_last_is_in_the_first_query_of_the_next_job(pause_ms):
+    loaded = LoadedSystem()
+    loaded.default_ms, loaded.scoring_times_ms[SMALL_NODE_NAME] = 1000, 1e9
+    assert loaded.time_job(step_count=1)[1].steps[-1].node_count == 5
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = 1100
+    loaded.system.run_for(pause_ms)
+    assert loaded.time_job(step_count=1)[1].steps[-1].node_count == 6
+    assert not list_overdue_names(loaded.system)
+
+
+def test_hung_node_among_forty_delays_a_later_job_by_at_most_one_relay_tick(monkeypatch):
+    monkeypatch.setattr(fixtures, "NODE_SIZES", (20,) * 40)
+    monkeypatch.setattr(fixtures, "get_residents", fixtures.get_residents.__wrapped__)
+    loaded = LoadedSystem()
+    loaded.default_ms = 400
+    for relay in loaded.system.relays.values():
+        relay.tick_interval_ms = TICK_INTERVAL_MS
+    normal_ms, _ = loaded.time_job(step_count=3)
+    loaded.scoring_times_ms[SMALL_NODE_NAME] = 1e9
+    loaded.time_job(step_count=1)
+    for _ in range(3):
+        duration_ms, job = loaded.time_job(step_count=3)
+        assert duration_ms <= normal_ms + TICK_INTERVAL_MS + 20  # time_job polls every 20 ms.
+        assert job.steps[-1].node_count == 39
 
 
 def test_job_waits_for_an_overdue_node_that_it_cannot_spare():

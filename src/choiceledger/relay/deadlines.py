@@ -40,6 +40,7 @@ class PeerTimes:
     answer_count: int = 0
     elapsed_ms: float = 0.0
     max_work_size: int = 0
+    is_first_of_job: bool = False
 
     @property
     def is_known(self) -> bool:
@@ -83,6 +84,7 @@ class Deadlines:
         self._recent: deque[PeerTimes] = deque(maxlen=_RECENT_QUERY_COUNT)
 
     def add_query(self, peers: PeerTimes) -> None:
+        peers.is_first_of_job = all(each.job_id != peers.job_id for each in self._recent)
         self._recent.append(peers)
 
     def record_answer(
@@ -109,16 +111,22 @@ class Deadlines:
         return node.is_overdue
 
     def end_wait(self, node: NodeTimes, peers: PeerTimes, now_ms: float) -> bool:
-        """Return whether a query that omits node has waited long enough for it."""
+        """Return whether a query that omits node has waited long enough for it.
+
+        A node that recovered between jobs has had no query to show it. So a job's first query
+        waits for one more answer like its peers': their mean interval after the latest.
+        """
         if now_ms >= node.probe_ms:
             node.probe, node.probe_ms = peers, now_ms + _PROBE_INTERVAL_MS
-        if node.probe is not peers:
+        is_probe = node.probe is peers
+        if not (is_probe or peers.is_first_of_job):
             return True
         if not peers.is_known:
             return False
-        if now_ms < node.retry_ms:
+        if not is_probe or now_ms < node.retry_ms:
+            factor = _PROBE_FACTOR if is_probe else min(_PROBE_FACTOR, 1 + 1 / peers.answer_count)
             start_ms = self._find_start_times().get(peers, peers.sent_ms)
-            return now_ms >= start_ms + _PROBE_FACTOR * _predict_ms(node, peers, start_ms, 1)
+            return now_ms >= start_ms + factor * _predict_ms(node, peers, start_ms, 1)
         if self._measure_lateness(node, peers, now_ms) <= 0:
             return False
         node.retry_ms = now_ms + _RETRY_INTERVAL_MS
