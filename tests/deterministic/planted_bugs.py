@@ -17,6 +17,7 @@ from choiceledger.ledger.jobs import query_table
 from choiceledger.ledger.jobs.accounts import Accounts
 from choiceledger.ledger.jobs.query_table import QueryTable
 from choiceledger.ledger.jobs.records import Job, JobState, Query, Seal
+from choiceledger.ledger.legacy.format_1 import Format1Funding
 from choiceledger.ledger.residents import funding
 from choiceledger.ledger.residents.consent import ConsentTable
 from choiceledger.node.sync import DiaryVersion, Readiness
@@ -187,17 +188,7 @@ def count_unreachable_residents_as_offline(patch: MonkeyPatch) -> None:
 
 def charge_partly_funded_resident(patch: MonkeyPatch) -> None:
     """Fund jobs by the rule of format 1, but keep refusals final, which is another invariant."""
-    reserve_allowances = funding.Funding.reserve_allowances
-
-    def reserve_partly(self: funding.Funding, job: Job, *arguments):
-        with MonkeyPatch.context() as job_patch:
-            rules = dataclasses.replace(job.rules, funds_whole_job=False)
-            job_patch.setattr(Job, "rules", rules)
-            consenting, funded = reserve_allowances(self, job, *arguments)
-        funded = funded & ~job.accounts.is_refused
-        return consenting, funded
-
-    patch.setattr(funding.Funding, "reserve_allowances", reserve_partly)
+    patch.setattr(funding.Funding, "_fund_residents", Format1Funding._fund_residents)
 
 
 def fund_each_query_in_flight_alone(patch: MonkeyPatch) -> None:

@@ -1,17 +1,15 @@
 """A job of the earlier release is neither continued nor wasted by this one."""
 
-import dataclasses
-
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
-from choiceledger.ledger.legacy import formats
-from choiceledger.operator import commands, core, peers
+from choiceledger.ledger.legacy.format_4 import Format4Rules
+from choiceledger.ledger.rules import Rules
+from choiceledger.operator import core, peers
 from choiceledger.operator.messages import ForwardedCommand, PeerHeartbeat
-from choiceledger.operator.queries import planners
 from tests.deterministic import fixtures, promise_checker
 from tests.deterministic.restore_run import create_backup
 from tests.deterministic.system import System
@@ -45,11 +43,11 @@ def system(earlier_version, monkeypatch):
         monkeypatch.setattr(promise_checker, "_FORMAT_1_ENTRY", entry_types)
         monkeypatch.setattr(promise_checker, "_EXPECTED_FAILURE_REASONS", reasons)
     # This release's nodes stand in for the earlier one's, and they always send checksums.
-    rules = dataclasses.replace(formats.get_format_rules(earlier_version), has_checksums=True)
-    monkeypatch.setattr(formats, f"_FORMAT_{earlier_version}", rules)
+    monkeypatch.setattr(Format4Rules, "check_words", Rules.check_words)
     with pytest.MonkeyPatch.context() as patch:
-        for module in (entries, commands, core, peers, planners):
+        for module in (entries, core, peers):
             patch.setattr(module, "FORMAT_VERSION", earlier_version)
+        patch.setattr(Format4Rules, "command_types", (object,))
         system = System(3, format_version=earlier_version)
         system.start()
         system.wait_for_nodes(len(system.nodes))
@@ -118,31 +116,18 @@ def restore_operators(system):
     system.run_for(20_000)
 
 
-@pytest.mark.parametrize("earlier_version", [1, 2])
-def test_release_without_job_continue_cannot_resume_its_restored_job(system):
-    """An earlier release ignores the hold, and queries any node that has a session."""
+@pytest.mark.parametrize("earlier_version", [1, 2, 3])
+def test_restored_job_of_a_release_that_ignores_holds_can_only_be_cancelled(system):
+    job = system.job
     restore_operators(system)
-    assert not system.promises.reference.registry.accepts_sessions
-    assert f"job cancel {system.job.job_id}" in system.job.reason
-    system.commit_command(entries.JobCancelled(system.job.job_id, "researcher", 0))
+    expected = len(job.steps), job.spent_rho_units
     system.wait_for_nodes(len(system.nodes))
+    system.run_for(60_000)
+    assert (len(job.steps), job.spent_rho_units, job.queries) == (*expected, [])
+    assert job.requires_manual_resume and job.reason.endswith("; cancel it")
+    system.commit_command(entries.JobCancelled(job.job_id, "researcher", 0))
+    system.wait_until(lambda: not system.promises.reference.is_legacy, "upgrade")
     wait_until_finished(system, submit_job(system))
-
-
-@pytest.mark.parametrize("earlier_version", [3])
-def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(system):
-    job, registry = system.job, system.promises.reference.registry
-    restore_operators(system)
-    assert job.requires_manual_resume and not registry.accepts_sessions
-    assert "restored from a backup" in job.reason
-
-    limits = job.outage_limits
-    change = entries.OutageLimitsSet(job.job_id, job.submission.researcher, limits, limits, b"")
-    outcomes = system.submit_command(system.find_leader(), replace(change, keeps_hold=True))
-    [outcome] = system.wait_until(lambda: outcomes, "outcome")
-    assert outcome.error is None and job.requires_manual_resume and not registry.accepts_sessions
-    system.commit_command(change)
-    system.wait_for_nodes(len(system.nodes))
 
 
 def test_leader_whose_package_was_replaced_hands_over():

@@ -11,7 +11,7 @@ EXPECTED_DIGEST = "7550266a7956b9536b7357e4da0bcdc55440df14935132cbdb625c3936743
 
 
 def test_every_code_point_folds_as_in_unicode_14():
-    folded = fold_name("".join(map(chr, range(0x110000))), has_fixed_folding=True)
+    folded = fold_name("".join(map(chr, range(0x110000))))
     assert hashlib.sha256(folded.encode(errors="surrogatepass")).hexdigest() == EXPECTED_DIGEST
 
 

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from choiceledger.estimation.task import FitTask
-from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.http.documents.job_documents import get_model_text
@@ -16,9 +15,7 @@ from choiceledger.tasks.registry import encode_task
 
 def read_model_text(text, format_version):
     submission = SimpleNamespace(task=encode_task(FitTask(text)))
-    return get_model_text(
-        SimpleNamespace(submission=submission, rules=get_format_rules(format_version))
-    )
+    return get_model_text(SimpleNamespace(submission=submission, format_version=format_version))
 
 
 def compute_released_factor(model, values):

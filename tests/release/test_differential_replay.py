@@ -13,6 +13,9 @@ from choiceledger.ledger.state import LedgerState
 from tests.ledger.harness import MEMBERS
 from tests.release.random_ledgers import MINIMUM_CHARGE, observe_state
 
+# The commits that wrote formats 1 to 4.
+RELEASES = ["9910925", "564bd18", "840798c", "4f6402e"]
+
 
 def replay_ledgers(release):
     content = lzma.decompress(Path(__file__).with_name(f"ledgers-{release}.xz").read_bytes())
@@ -27,13 +30,13 @@ def replay_ledgers(release):
             assert actual == expected, f"replay differs: {seed=}, {index=}, {outcome.message}"
 
 
-@pytest.mark.parametrize("release", ["9910925", "564bd18", "840798c", "4f6402e"])
+@pytest.mark.parametrize("release", RELEASES)
 def test_random_ledgers_replay_as_in_the_release(release):
     replay_ledgers(release)
 
 
-@pytest.mark.parametrize(("release", "version"), [("9910925", 1), ("564bd18", 2)])
-def test_replay_under_the_next_formats_rules_is_caught(monkeypatch, release, version):
-    monkeypatch.setattr(formats, f"_FORMAT_{version}", formats.get_format_rules(version + 1))
+@pytest.mark.parametrize("version", range(1, len(RELEASES) + 1))
+def test_replay_under_the_next_formats_rules_is_caught(monkeypatch, version):
+    monkeypatch.setattr(formats, f"Format{version}Rules", type(formats.create_rules(version + 1)))
     with pytest.raises(AssertionError, match="replay differs"):
-        replay_ledgers(release)
+        replay_ledgers(RELEASES[version - 1])

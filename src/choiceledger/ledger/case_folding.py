@@ -19,17 +19,13 @@ _CHARACTER_CLASS = re.sub(r"(\w+) ?", lambda match: chr(int(match[1], 16)), _FOL
 _FOLDED_RUN = re.compile(f"[{_CHARACTER_CLASS}]+")
 
 
-def fold_name(name: str, has_fixed_folding: bool) -> str:
-    """Return name as it is compared. Earlier formats use the interpreter's tables."""
-    if name.isascii() or not has_fixed_folding:
+def fold_name(name: str) -> str:
+    """Return name as it is compared."""
+    if name.isascii():
         return name.casefold()
     return _FOLDED_RUN.sub(lambda match: match[0].casefold(), name)
 
 
-def fold_names(names: tuple[str, ...], has_fixed_folding: bool) -> frozenset[str]:
-    return frozenset(fold_name(name, has_fixed_folding) for name in names)
-
-
 def record_names(known_names: dict[str, str], names: Iterable[str]) -> None:
     for name in filter(None, names):
-        known_names.setdefault(fold_name(name, has_fixed_folding=True), name)
+        known_names.setdefault(fold_name(name), name)

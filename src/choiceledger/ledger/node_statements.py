@@ -2,7 +2,6 @@
 
 from typing import TYPE_CHECKING
 
-import numpy as np
 from pyroaring import BitMap
 
 from choiceledger.ledger import entries
@@ -19,6 +18,8 @@ if TYPE_CHECKING:
 class NodeStatements:
     """Has no state of its own."""
 
+    unsupported_types: tuple[type, ...] = ()
+
     def __init__(self, state: "LedgerState") -> None:
         self._state, self._diary_versions = state, state.diary_versions
         self._consent, self._registry, self._histories = (
@@ -31,20 +32,17 @@ class NodeStatements:
         """Raise RejectedError if the state machine could call the verified statement invalid."""
         state, registry = self._state, self._registry
         statement = entries.decode_node_statement(entry.message)
+        self._require_support(statement)
         if isinstance(statement, entries.ResidentsEnrolled):
             validate_enrolment(statement)
         elif isinstance(statement, entries.HistoriesReturned):
             state.validate_histories(statement.histories)
         elif isinstance(statement, entries.ResidentsMoved):
-            self._validate_move(state.get_node(entry.node_name), statement)
+            self._list_undeclared_rows(state.get_node(entry.node_name), statement)
         elif isinstance(statement, entries.MoveAccepted):
-            self._validate_acceptance(state.get_node(entry.node_name), statement)
-        elif isinstance(statement, entries.DiaryVersionLost):
-            self._require_declared_moves()
+            self._list_accepted_rows(state.get_node(entry.node_name), statement)
         elif isinstance(statement, entries.LinkReplaced):
             self.validate_link(state.get_node(entry.node_name), statement)
-        elif isinstance(statement, entries.CopiesErased):
-            self._require_moves()
         elif isinstance(statement, entries.NodeSessionStarted):
             require(
                 (statement.key_version, len(statement.sealed_keys))
@@ -58,7 +56,7 @@ class NodeStatements:
 
     def validate_link(self, node: Node, statement: entries.LinkReplaced) -> int:
         """Return the resident's row, or raise RejectedError. A repetition is valid."""
-        self._state.require_format_5("replace a link")
+        self._state.rules.require_format_5("replace a link")
         row = self._consent.get_roster(node.index).get(statement.resident_id)
         if row is None:
             message = f"node {node.name!r} has not enrolled a resident {statement.resident_id!r}"
@@ -74,50 +72,29 @@ class NodeStatements:
             )
         return row
 
-    def _require_moves(self) -> None:
+    def supports_type(self, entry_type: type) -> bool:
+        """Return whether the ledger's format has a statement or an administrator's entry."""
+        return entry_type not in self.unsupported_types
+
+    def _require_support(self, entry: object) -> None:
         require(
-            self._registry.rules.moves_residents,
+            self.supports_type(type(entry)),
             ErrorCode.INVALID,
-            f"format version {self._state.format_version} does not move residents",
+            f"format version {self._state.format_version} has no {type(entry).__name__}",
         )
 
-    def _validate_move(self, node: Node, statement: entries.ResidentsMoved) -> list[int]:
+    def _list_undeclared_rows(self, node: Node, statement: entries.ResidentsMoved) -> list[int]:
         """Return the residents that statement moves to node, or raise RejectedError."""
-        self._require_moves()
-        require(
-            not self._registry.rules.declares_moves,
-            ErrorCode.FORBIDDEN,
-            f"node {node.name!r} must be upgraded before it takes over residents",
-        )
-        rows = moves.list_movable_rows(self._consent, self._registry, node, statement)
-        # A seal must find its residents on the nodes that they had when its query opened.
-        indices = np.array(rows, np.intp)
-        queries = (
-            query for job in self._state.jobs.active.values() for query in job.unsealed_queries
-        )
-        require(
-            not any(each.eligible[indices[indices < len(each.eligible)]].any() for each in queries),
-            ErrorCode.REFUSED,
-            "a query from before the revocation of these residents' earlier node is still open",
-        )
-        return rows
+        message = f"node {node.name!r} must be upgraded before it takes over residents"
+        raise RejectedError(ErrorCode.FORBIDDEN, message)
 
-    def _require_declared_moves(self) -> None:
-        require(
-            self._registry.rules.declares_moves,
-            ErrorCode.INVALID,
-            f"format version {self._state.format_version} has no declared moves or diary versions",
-        )
-
-    def _validate_acceptance(self, node: Node, statement: entries.MoveAccepted) -> BitMap:
-        """Return the residents that statement moves to node, or raise RejectedError."""
-        self._require_declared_moves()
+    def _list_accepted_rows(self, node: Node, statement: entries.MoveAccepted) -> BitMap:
         return moves.list_accepted_rows(self._consent, self._registry, node, statement)
 
     def _select_residents(
         self, entry: entries.MoveDeclared | entries.ResidentsRetired, node_name: str
     ) -> BitMap:
-        self._require_declared_moves()
+        self._require_support(entry)
         self._state.require_valid_credential(entry.administrator)
         source = moves.get_revoked_node(self._registry, node_name)
         return moves.decode_source_rows(self._consent, source, entry.resident_indices)
@@ -131,7 +108,7 @@ class NodeStatements:
         self._registry.declare_move(move, self._state.applied_index)
 
     def _accept_move(self, node: Node, statement: entries.MoveAccepted) -> None:
-        rows = self._validate_acceptance(node, statement)
+        rows = self._list_accepted_rows(node, statement)
         source = self._registry.nodes[statement.source_index]
         assigned = moves.list_assigned_rows(
             self._consent, self._registry, source, statement.move_index
@@ -147,9 +124,16 @@ class NodeStatements:
         self._consent.move_residents(rows, source.index, node.index)
         self._registry.record_move(node, source, rows, self._state.applied_index)
 
+    def _record_import(self, node: Node, statement: entries.DiariesImported) -> None:
+        self._diary_versions.record_import(node, statement)
+        if self._registry.record_import(node, statement, self._state.applied_index):
+            self._registry.end_session(node, self._state.applied_index)
+
     def apply_statement(self, entry: entries.NodeSigned) -> None:
         node = self._state.get_node(entry.node_name)
-        match statement := entries.decode_node_statement(entry.message):
+        statement = entries.decode_node_statement(entry.message)
+        self._require_support(statement)
+        match statement:
             case entries.NodeSessionStarted():
                 self._registry.start_session(node, statement, self._state.applied_index)
             case entries.LinkReplaced():
@@ -164,37 +148,21 @@ class NodeStatements:
                     record_names(self._state.known_purposes, rule.purposes)
                     record_names(self._state.known_institutions, rule.institutions or ())
             case entries.ResidentsMoved():
-                if rows := self._validate_move(node, statement):
-                    self._move_residents(node, self._registry.nodes[statement.source_index], rows)
+                rows = self._list_undeclared_rows(node, statement)
+                self._move_residents(node, self._registry.nodes[statement.source_index], rows)
             case entries.MoveAccepted():
                 self._accept_move(node, statement)
             case entries.DiaryVersionLost():
-                self._require_declared_moves()
                 if self._diary_versions.record_loss(node, statement.import_counter):
                     self._registry.end_session(node, self._state.applied_index)
             case entries.CopiesErased():
-                self._require_moves()
                 copies = map(self._consent.find_resident, statement.public_keys)
                 self._registry.record_erased_copies(
                     node, (row for row in copies if row is not None)
                 )
             case entries.DiariesImported():
-                is_counted = self._registry.rules.fixes_population
-                require(
-                    is_counted or not statement.keeps_diaries,
-                    ErrorCode.INVALID,
-                    f"format version {self._state.format_version} has no keeps_diaries",
-                )
-                self._diary_versions.record_import(node, statement)
-                self._registry.record_import(
-                    node, statement, is_counted * self._state.applied_index
-                )
+                self._record_import(node, statement)
             case entries.DiariesErased():
-                require(
-                    self._registry.rules.records_erasures,
-                    ErrorCode.INVALID,
-                    f"format version {self._state.format_version} does not record erasures",
-                )
                 roster = self._consent.get_roster(node.index)
                 rows = [roster[each] for each in statement.resident_ids if each in roster]
                 self._registry.record_erasures(node, rows)

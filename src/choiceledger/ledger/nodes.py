@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from choiceledger.ledger.case_folding import fold_name, fold_names
+from choiceledger.ledger.case_folding import fold_name
 from choiceledger.ledger.cohorts import decode_indices
 from choiceledger.ledger.entries import (
     AbsentNodesListed,
@@ -16,7 +16,6 @@ from choiceledger.ledger.entries import (
     NodeSessionStarted,
     OperatorKeyPublished,
 )
-from choiceledger.ledger.legacy.formats import FormatRules
 from choiceledger.ledger.outcomes import ErrorCode, require
 
 # Privacy holds while at most one in this many counted nodes reveals its noise.
@@ -68,9 +67,31 @@ class DeclaredMove:
 
 class NodeAvailability(IntEnum):
     USABLE = 0
-    REVOKED = 1  # Only before format 5, which treats a revoked node as an absent one.
+    REVOKED = 1  # See NodeRules.is_retired.
     LACKS_COLUMN = 2
     NOT_EXPECTED = 3
+
+
+class NodeRules:
+    """Which nodes count, and which of them a job can use."""
+
+    def fold_name(self, name: str) -> str:
+        return fold_name(name)
+
+    def fold_names(self, names: Iterable[str]) -> frozenset[str]:
+        return frozenset(map(self.fold_name, names))
+
+    def count_nodes(self, node_count: int, revoked_count: int) -> int:
+        """A revoked node has no session, so it adds no noise to reveal."""
+        return node_count - revoked_count
+
+    def has_columns(self, schema: frozenset[str], required: frozenset[str]) -> bool:
+        """A node without any diary has an empty schema."""
+        return bool(schema) and required <= schema
+
+    def is_retired(self, node: Node) -> bool:
+        """Return whether jobs disregard the whole node. An administrator retires residents."""
+        return False
 
 
 @dataclass(eq=False, repr=False)
@@ -116,12 +137,12 @@ class NodeRegistry:
         for node in self.nodes:
             node.column_names = self._schemas.setdefault(node.column_names, node.column_names)
         self._availability: dict[tuple[str, ...], NDArray[np.int8]] = {}
-        self.rules = FormatRules()
+        self._rules = NodeRules()
         self._erased_rows: NDArray[np.intp] | None = None
         self._max_diary_index = max((node.diary_index for node in self.nodes), default=0)
 
-    def set_rules(self, rules: FormatRules) -> None:
-        self.rules, self._availability = rules, {}
+    def set_rules(self, rules: NodeRules) -> None:
+        self._rules, self._availability = rules, {}
 
     @property
     def diary_version(self) -> int:
@@ -149,10 +170,8 @@ class NodeRegistry:
 
     @property
     def counted_node_count(self) -> int:
-        """The nodes in service. A revoked node has no session, so it adds no noise to reveal."""
-        return len(self.nodes) - (
-            0 if self.rules.counts_revoked_nodes else self._revoked_node_count
-        )
+        """The nodes in service."""
+        return self._rules.count_nodes(len(self.nodes), self._revoked_node_count)
 
     @property
     def collusion_bound(self) -> int:
@@ -166,27 +185,20 @@ class NodeRegistry:
     def find_unknown_columns(self, column_names: tuple[str, ...]) -> list[str]:
         """Return those of column_names that no node holds."""
         known = frozenset[str]().union(*{node.column_names for node in self.nodes})
-        return [
-            name
-            for name in column_names
-            if fold_name(name, self.rules.has_fixed_folding) not in known
-        ]
+        return [name for name in column_names if self._rules.fold_name(name) not in known]
 
     def get_node_availability(self, column_names: tuple[str, ...]) -> NDArray[np.int8]:
-        """Return each node's NodeAvailability for a job that reads column_names.
-
-        A node without any diary has no columns. Before format 4 its residents contributed zeros.
-        """
+        """Return each node's NodeAvailability for a job that reads column_names."""
         if column_names not in self._availability:
             if len(self._availability) >= _MAX_CACHED_COLUMN_SET_COUNT:
                 self._availability.clear()
-            required = fold_names(column_names, self.rules.has_fixed_folding)
-            unusable = {schema for schema in self._schemas if schema and not required <= schema}
-            if self.rules.requires_diaries:
-                unusable.add(frozenset())
+            required = self._rules.fold_names(column_names)
+            unusable = {
+                x for x in (*self._schemas, frozenset()) if not self._rules.has_columns(x, required)
+            }
             availability = np.full(len(self.nodes), NodeAvailability.USABLE, np.int8)
             for node in self.nodes:
-                if node.is_revoked and not self.rules.declares_moves:
+                if self._rules.is_retired(node):
                     availability[node.index] = NodeAvailability.REVOKED
                 elif node.column_names in unusable:
                     availability[node.index] = NodeAvailability.LACKS_COLUMN
@@ -203,7 +215,7 @@ class NodeRegistry:
             index
             for index, absent_ms in self.absence_times_ms.items()
             if absent_ms < oldest_ms
-            and not (self.rules.declares_moves and self.nodes[index].is_revoked)
+            and (not self.nodes[index].is_revoked or self._rules.is_retired(self.nodes[index]))
         )
 
     def count_expected_nodes(self, excluded_nodes: BitMap) -> int:
@@ -274,31 +286,32 @@ class NodeRegistry:
                 self.location_revision += 1
 
     def record_move(self, node: Node, source: Node, rows: Iterable[int], index: int) -> None:
-        if self.rules.declares_moves:
-            self.retired_rows -= (moved_rows := BitMap(rows))
-            self.erased_copy_rows -= moved_rows
-            node.diary_index = self._max_diary_index = index
-        else:
-            self.moves.append((index, tuple(rows)))
+        self.retired_rows -= (moved_rows := BitMap(rows))
+        self.erased_copy_rows -= moved_rows
+        node.diary_index = self._max_diary_index = index
+        self.record_source(node, source)
+
+    def record_source(self, node: Node, source: Node) -> None:
         indices = {source.index, *source.source_indices, *node.source_indices}
         node.source_indices = tuple(sorted(indices))
         self.location_revision += 1
         self.session_revision += 1
 
-    def record_import(self, node: Node, statement: DiariesImported, index: int) -> None:
+    def record_import(self, node: Node, statement: DiariesImported, index: int) -> bool:
+        """Return whether the import may have changed a diary."""
         require(
             statement.import_counter >= node.import_counter,
             ErrorCode.STALE,
             f"import_counter={statement.import_counter} is behind {node.import_counter}",
         )
-        if statement.import_counter > node.import_counter and not statement.keeps_diaries:
+        has_changed = statement.import_counter > node.import_counter and not statement.keeps_diaries
+        if has_changed:
             node.diary_index = self._max_diary_index = index
-            if self.rules.retains_diary_versions:
-                self.end_session(node, index)
         node.import_counter = statement.import_counter
-        schema = fold_names(statement.column_names, self.rules.has_fixed_folding)
+        schema = self._rules.fold_names(statement.column_names)
         node.column_names = self._schemas.setdefault(schema, schema)
         self._availability.clear()
+        return has_changed
 
     def end_session(self, node: Node, index: int) -> None:
         """A twin process may hold the session, and would answer from a store that is outdated."""

@@ -21,18 +21,12 @@ from choiceledger.ledger.case_folding import record_names
 from choiceledger.ledger.faults import FaultTable
 from choiceledger.ledger.jobs.diary_versions import DiaryVersions
 from choiceledger.ledger.jobs.job_table import JobTable
-from choiceledger.ledger.jobs.query_table import QueryTable
-from choiceledger.ledger.jobs.queue import JobQueue
-from choiceledger.ledger.jobs.rate_limit import RateLimit
 from choiceledger.ledger.jobs.records import Job, JobState, Query
-from choiceledger.ledger.legacy.formats import get_format_rules
-from choiceledger.ledger.legacy.jobs import LegacyQueryTable, LegacyQueue, LegacyRateLimit
-from choiceledger.ledger.node_statements import NodeStatements
+from choiceledger.ledger.legacy.formats import create_rules
 from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.requests import RequestTable, identify_request
 from choiceledger.ledger.residents.consent import ConsentTable
-from choiceledger.ledger.residents.funding import Funding
 from choiceledger.ledger.residents.links import LinkReplacement
 from choiceledger.ledger.residents.resident_histories import HistoryTable, is_well_formed
 from choiceledger.transport.decoding import DECODE_ERRORS
@@ -104,11 +98,15 @@ class LedgerState:
 
     def __post_init__(self) -> None:
         self.jobs.attach_tables(self.consent, self.registry)
-        self._set_format_version(self.format_version)
         self.histories.attach_tables(self.consent, self.registry, self.request_indices)
         self.diary_versions = DiaryVersions(self.jobs, self.consent)
-        self.statements = NodeStatements(self)
+        self._set_format_version(self.format_version)
         self.scanned_row_count = 0
+
+    @property
+    def is_legacy(self) -> bool:
+        """Whether the ledger has yet to be founded or upgraded to this release's format."""
+        return self.format_version < entries.FORMAT_VERSION
 
     @property
     def recovery_count(self) -> int:
@@ -142,7 +140,7 @@ class LedgerState:
             and self.jobs.is_taken(entry.job_id, entry.researcher)
         ):
             self.requests.record_outcome(*request, outcome)
-        if self.registry.rules.has_decision_digest:
+        if self.rules.has_decision_digest:
             self._record_decision(entry, outcome)
         return outcome
 
@@ -175,7 +173,9 @@ class LedgerState:
         ]
 
     def validate_histories(self, histories: Iterable[entries.ResidentHistory]) -> None:
-        self.require_format_5("take back the consent changes and charges that a vouch has lost")
+        self.rules.require_format_5(
+            "take back the consent changes and charges that a vouch has lost"
+        )
         require(
             all(is_well_formed(each, self.genesis_hash.hex()) for each in histories),
             ErrorCode.INVALID,
@@ -189,7 +189,7 @@ class LedgerState:
             "the grant is addressed to another ledger",
         )
         if grant.rule.yearly_epsilon:
-            self.require_format_5("increase an allowance yearly")
+            self.rules.require_format_5("increase an allowance yearly")
         self.consent.require_replaced_version(public_key, grant)
 
     def get_node(self, node_name: str) -> Node:
@@ -205,13 +205,6 @@ class LedgerState:
             name not in self.revoked_names,
             ErrorCode.FORBIDDEN,
             f"the credential of {name!r} is revoked",
-        )
-
-    def require_format_5(self, action: str) -> None:
-        require(
-            self.format_version >= 5,
-            ErrorCode.UPGRADE_REQUIRED,
-            f"a ledger of format version {self.format_version} cannot {action}; finish the upgrade",
         )
 
     def _record_decision(self, entry: entries.Entry | None, outcome: Outcome) -> None:
@@ -242,7 +235,7 @@ class LedgerState:
     def _apply_payload(self, entry: entries.Entry) -> int:
         """Return the index at which entry took effect."""
         index = self.applied_index
-        change_index = index if self.registry.rules.records_change_indices else 0
+        change_index = self.rules.get_change_index(index)
         match entry:
             case entries.QueryOpened():
                 self._queries.open_query(entry, index, self.applied_hash)
@@ -342,16 +335,11 @@ class LedgerState:
             ErrorCode.STALE,
             f"the ledger has format version {self.format_version} already",
         )
-        had_declared_moves = self.registry.rules.declares_moves
         for job in list(self.jobs.active.values()):
             reason = "the consortium was upgraded while the job was active; submit it again"
             self.jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
+        self.rules.convert_state(self, entry.format_version)
         self._set_format_version(entry.format_version)
-        if self.registry.rules.declares_moves and not had_declared_moves:
-            # Until now, a node's revocation also retired its residents.
-            for node in filter(lambda node: node.is_revoked, self.registry.nodes):
-                self.registry.retired_rows.update(self.consent.get_roster(node.index).rows.tolist())
-            self.registry.location_revision += 1
 
     def _set_format_version(self, format_version: int) -> None:
         if format_version > entries.FORMAT_VERSION:
@@ -360,15 +348,15 @@ class LedgerState:
                 f"but this release reads up to {entries.FORMAT_VERSION}"
             )
         self.format_version = format_version
-        rules = get_format_rules(format_version)
-        self.registry.set_rules(rules)
-        self.consent.set_case_folding(rules.has_fixed_folding)
-        is_legacy, tables = format_version < entries.FORMAT_VERSION, (self.consent, self.registry)
-        rate_limit_type = RateLimit if rules.takes_token_at_opening else LegacyRateLimit
-        self.jobs.set_rules(Funding(*tables), rate_limit_type(self.jobs.refill_times_ms))
-        self.queue = (LegacyQueue if is_legacy else JobQueue)(self.jobs, *tables)
-        query_table_type = LegacyQueryTable if is_legacy else QueryTable
-        self._queries = query_table_type(self.jobs, self.queue, *tables)
+        rules = self.rules = create_rules(format_version)
+        tables = self.consent, self.registry
+        for table in tables:
+            table.set_rules(rules.nodes)
+        rate_limit = rules.rate_limit_type(self.jobs.refill_times_ms)
+        self.jobs.set_rules(rules.funding_type(*tables), rate_limit)
+        self.queue = rules.queue_type(self.jobs, *tables)
+        self._queries = rules.query_table_type(self.jobs, self.queue, *tables, rules.check_words)
+        self.statements = rules.statements_type(self)
 
     def _publish_dictionary(self, entry: entries.DictionaryPublished) -> None:
         self.require_valid_credential(entry.administrator)
@@ -415,10 +403,7 @@ class LedgerState:
                 job.clear_queries()
 
     def _change_membership(self, membership: Membership, is_forced_recovery: bool) -> None:
-        """End all operator keys, sessions and queries. A sealed query keeps its charge.
-
-        After a vouch, it remains until the leader unmasks or voids it.
-        """
+        """End all operator keys, sessions and queries."""
         self.former_operator_names.update(self.membership.names)
         self.former_operator_names.difference_update(membership.names)
         self.membership = membership
@@ -426,13 +411,7 @@ class LedgerState:
             {member.name: b"" for member in membership.members}, self.applied_index
         )
         for job in self.jobs.active.values():
-            query = job.query
-            job.clear_queries()
-            if is_forced_recovery and job.rules.keeps_seals_at_recovery and query and query.seal:
-                query.recovery_index = query.recovery_index or self.applied_index
-                job.queries = [query]
-            elif query and query.seal:
-                job.record_deficit()
+            self._queries.end_queries(job, self.applied_index if is_forced_recovery else 0)
 
     def _revoke_credential(self, entry: entries.CredentialRevoked) -> None:
         self.require_valid_credential(entry.administrator)

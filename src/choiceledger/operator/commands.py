@@ -9,18 +9,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from choiceledger.consensus.membership import MembershipError, require_connected_majority
-from choiceledger.ledger.entries import (
-    FORMAT_VERSION,
-    JobSubmitted,
-    OutageLimitsSet,
-)
+from choiceledger.ledger.entries import JobSubmitted
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
 from choiceledger.operator.messages import (
     Command,
     CommandReply,
-    CompatibleCommand,
     ForwardedCommand,
     MembershipChange,
     PeerMessage,
@@ -170,10 +165,8 @@ class CommandRouter:
             self._send(ledger.replica.leader_name, ForwardedCommand(request_id, request.command))
 
     def _needs_upgrade(self, command: Command) -> bool:
-        format_version = self._ledger.state.format_version
-        if isinstance(command, OutageLimitsSet):
-            return not self._ledger.state.registry.rules.has_outage_limits
-        return format_version < FORMAT_VERSION and not isinstance(command, CompatibleCommand)
+        rules = self._ledger.state.rules
+        return not (isinstance(command, MembershipChange) or rules.permits_command(command))
 
     def _require_agreed_time(self, command: Command) -> None:
         """A job that starts at a wrong time would count the wrong residents and nodes."""
@@ -213,11 +206,7 @@ class CommandRouter:
 
     def _list_jobs_with_held_seals(self) -> list[str]:
         jobs = self._ledger.state.jobs.active.values()
-        return [
-            job.job_id
-            for job in jobs
-            if job.query and job.query.seal and job.format_version < FORMAT_VERSION
-        ]
+        return [job.job_id for job in jobs if job.query and job.query.seal and job.is_legacy]
 
     def _advance_membership_change(self, pending: _PendingChange) -> None:
         ledger = self._ledger

@@ -94,10 +94,7 @@ class Handover:
         ledger, others = self._ledger, self._peers.get_conditions().values()
         self._update_condition(others)
         jobs = ledger.state.jobs
-        # A leader of an earlier release would let a held job expire.
-        needs_earlier_release = (
-            bool(self._peers.list_running_outdated_operators()) and not jobs.has_unenforced_hold()
-        )
+        needs_earlier_release = bool(self._peers.list_running_outdated_operators())
         quarantined_names = ledger.state.faults.quarantined_names
         is_faulty = ledger.replica.name in quarantined_names and not quarantined_names.issuperset(
             self._peers.list_reachable_peers()

@@ -62,21 +62,14 @@ class KeyKeeper:
             self._replace_key(None)
 
     def _needs_new_key(self) -> bool:
-        """The old key stays until a query that has outlasted a vouch is unmasked.
-
-        A leader of an earlier release ignores a hold, but cannot query without a majority of keys.
-        """
+        """The old key stays until a query that has outlasted a vouch is unmasked."""
         jobs, name = self._ledger.state.jobs, self._ledger.replica.name
         needed_keys = (
             job.query.operator_keys.get(name)
             for job in jobs.active.values()
             if job.query and job.query.recovery_index and not job.has_ambiguous_seal
         )
-        return not (
-            self._is_published()
-            or jobs.has_unenforced_hold()
-            or (self.key and self.key.public_key in needed_keys)
-        )
+        return not (self._is_published() or (self.key and self.key.public_key in needed_keys))
 
     def _is_published(self) -> bool:
         state = self._ledger.state

@@ -60,8 +60,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
     @property
     def are_nodes_known(self) -> bool:
         """Whether node_summary is from a leader that the relays have had the time to report to."""
-        is_stable = self.ready_nodes is not None or self.format_version < entries.FORMAT_VERSION
-        return self.node_summary is not None and is_stable
+        return self.node_summary is not None and self.ready_nodes is not None
 
 
 class RevocationNotice(WireMessage, frozen=True):
@@ -83,18 +82,14 @@ class MembershipChange(WireMessage, frozen=True):
     successor_name: str = ""
 
 
-# The commands that are served while the ledger has an earlier format.
-CompatibleCommand = (
+# Repeating any command has no second effect.
+Command = (
     entries.ResidentSigned
     | entries.JobCancelled
     | entries.JobCancelledByAdministrator
     | entries.CredentialRevoked
     | entries.OperatorKeyPublished
     | MembershipChange
-)
-# Repeating any command has no second effect.
-Command = (
-    CompatibleCommand
     | entries.JobSubmitted
     | entries.JobLimitsSet
     | entries.NodeSigned

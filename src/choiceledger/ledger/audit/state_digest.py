@@ -9,7 +9,6 @@ import hashlib
 import msgspec
 import numpy as np
 
-from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.ledger.state import LedgerState
 
 _CONSENT_COLUMNS = "node_index", "version", "is_revoked", "expires_at_ms", "allowance", "spent"
@@ -17,7 +16,7 @@ _CONSENT_COLUMNS = "node_index", "version", "is_revoked", "expires_at_ms", "allo
 
 def compute_state_digest(state: LedgerState) -> bytes:
     """Return b"" for an earlier format, whose auditors expect no digest."""
-    if not get_format_rules(state.format_version).has_decision_digest:
+    if not state.rules.has_decision_digest:
         return b""
     consent, jobs = state.consent, state.jobs
     parts = (
@@ -34,7 +33,7 @@ def compute_state_digest(state: LedgerState) -> bytes:
         [job.incumbent for job in jobs.active.values()],
     )
     digest = hashlib.sha256(msgspec.msgpack.encode(parts))
-    if get_format_rules(state.format_version).declares_moves:
+    if state.rules.has_extended_digest:
         moves = state.registry.declared_moves.items()
         move_parts = (
             list(state.registry.retired_rows),

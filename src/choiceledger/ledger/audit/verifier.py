@@ -18,9 +18,8 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.audit.export import AuditError, ExportReader, encode_head_message
 from choiceledger.ledger.audit.state_digest import compute_state_digest
 from choiceledger.ledger.faults import FaultSummary
-from choiceledger.ledger.jobs.query_table import is_well_formed
 from choiceledger.ledger.jobs.records import Job
-from choiceledger.ledger.legacy.formats import get_format_rules
+from choiceledger.ledger.legacy.results import has_checksums
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.ledger.residents.links import LinkReplacement
 from choiceledger.ledger.state import LedgerState
@@ -138,22 +137,15 @@ class Replay:
         if entry is not None:
             verify_entry(self.state, entry)
         outcome = self.state.apply_entry(log_entry)
-        if outcome.error is ErrorCode.INVALID and not self._is_unchecked_proposal(entry):
-            raise RejectedError(outcome.error, outcome.message)
+        is_invalid = outcome.error is ErrorCode.INVALID
+        if is_invalid and not self.state.rules.is_unchecked_proposal(self.state, entry):
+            raise RejectedError(ErrorCode.INVALID, outcome.message)
         if outcome.error is not None:
             self.rejected_entry_count += 1
             self.corrupt_entry_count += outcome.error is ErrorCode.CORRUPT
             return None
         is_repetition = outcome.index != log_entry.index
         return None if is_repetition else entry
-
-    def _is_unchecked_proposal(self, entry: entries.Entry | None) -> bool:
-        """Whether a correct leader of an earlier format appended entry. It changed nothing."""
-        if get_format_rules(self.state.format_version).validates_proposals:
-            return False
-        if isinstance(entry, entries.QueryOpened):
-            return not is_well_formed(entry.plan, self.state.jobs.get_job(entry.job_id))
-        return isinstance(entry, entries.NodeSigned)
 
     def _verify_signer(self, genesis_entry: LogEntry) -> Identity:
         head = self.head
@@ -184,7 +176,7 @@ def verify_export(
     summaries, checked_step_count = [], 0
     for job in map(state.jobs.get_job, state.jobs.summaries):
         summaries.append(_summarize_job(job))
-        checked_step_count += job.rules.has_checksums * len(job.steps)
+        checked_step_count += has_checksums(job) * len(job.steps)
     return AuditReport(
         genesis_hash=state.genesis_hash.hex(),
         is_genesis_pinned=expected_genesis_hash is not None,

@@ -118,10 +118,6 @@ class JobTable:
         queries = (query for job in self.active.values() for query in job.queries)
         return next((query for query in queries if query.index == query_index), None)
 
-    def has_unenforced_hold(self) -> bool:
-        """Whether a job waits for `job continue`, which a leader of its release does not know."""
-        return any(job.has_unenforced_hold for job in self.active.values())
-
     def list_summaries(self) -> list[JobSummary]:
         """Return every job, oldest first."""
         current = {job_id: job.create_summary() for job_id, job in self.active.items()}
@@ -175,7 +171,8 @@ class JobTable:
                 ErrorCode.UNKNOWN_COLUMN,
                 f"unknown column {', '.join(map(repr, unknown))}: no data node holds it",
             )
-        balances = Balances(self._consent, [job for job in self.active.values() if not job.is_idle])
+        jobs = [job for job in self.active.values() if not self.funding.is_displaceable(job)]
+        balances = Balances(self._consent, jobs)
         base_job = self.find_base_job(base_job_id, use)
         return self.funding.forecast_cohort(
             use, rho_units, time_ms, balances, is_node_ready, base_job
@@ -314,9 +311,7 @@ class JobTable:
         self.quotas.open_account(
             job.submission.institution
         ).ended_rho_units += job.charged_rho_units
-        if job.steps and job.rules.retains_diary_versions:
-            members = job.population.members & ~job.accounts.is_refused
-            job.population.last_members = np.packbits(members).tobytes()
+        self.funding.record_last_members(job)
         self._ended_jobs.append(job)
         self._queue_check_ms = time_ms
 

@@ -30,7 +30,8 @@ class Population:
 
     Attributes:
         members: for each resident in the job's columns, whether they consent and have not left.
-        eligible_count, opened_index: those of the job's latest query.
+        eligible_count, opened_index: those of the job's latest query. They stay 0 before format 4,
+            which fixed no population.
         changed_count: a running total of the residents who left or whose diaries may have changed.
             The difference between two queries bounds how many residents they disagree on.
         erased_count, retired_count: those of Exclusions.

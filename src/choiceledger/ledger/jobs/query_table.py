@@ -21,12 +21,12 @@ from pyroaring import BitMap
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import (
     compute_cohort_checksum,
-    compute_session_checksum,
     compute_session_digest,
     decode_indices,
 )
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.jobs.absences import Status, classify_nodes
+from choiceledger.ledger.jobs.check_words import CheckWords
 from choiceledger.ledger.jobs.job_table import SEAL_GRACE_MS, JobTable
 from choiceledger.ledger.jobs.queue import (
     TOO_FEW_RESIDENTS_REASON,
@@ -38,13 +38,7 @@ from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.residents.consent import ConsentTable
 from choiceledger.ledger.residents.funding import record_refusals
-from choiceledger.privacy.checksums import WORD_MODULUS, has_valid_checksum
-from choiceledger.privacy.masked_vectors import (
-    CHECK_WORD_COUNT,
-    COHORT_INDEX,
-    SESSIONS_INDEX,
-    read_check_word,
-)
+from choiceledger.privacy.checksums import WORD_MODULUS
 from choiceledger.queries.records import (
     MAX_JOINT_ITERATION_COUNT,
     QueryPlan,
@@ -53,16 +47,23 @@ from choiceledger.queries.records import (
 )
 from choiceledger.queries.step_rule import decide_step
 
-# Up to format 4, a vector ended with its resident count and its cohort's checksum, both masked.
-_LEGACY_CHECK_WORD_COUNT = 2
+# A job absorbs void queries that leave this part of its remaining budget, for 4.5 times the noise
+# in its later queries. A fit needs no more. See journal/void-queries.md.
+_MIN_REMAINING_PERCENT = 5
 
 
 class QueryTable:
     """Has no state of its own: a query belongs to its job."""
 
     def __init__(
-        self, jobs: JobTable, queue: JobQueue, consent: ConsentTable, registry: NodeRegistry
+        self,
+        jobs: JobTable,
+        queue: JobQueue,
+        consent: ConsentTable,
+        registry: NodeRegistry,
+        check_words: CheckWords,
     ) -> None:
+        self._check_words = check_words
         self._jobs = jobs
         self._queue = queue
         self._consent = consent
@@ -150,14 +151,13 @@ class QueryTable:
     ) -> tuple[NDArray[np.int8], NDArray[np.uint32], list[int], int]:
         """Return the statuses, the nodes, the count of each eligible status, and the checksum."""
         plan = query.entry.plan
-        check_word_count = CHECK_WORD_COUNT if job.rules.has_checksums else _LEGACY_CHECK_WORD_COUNT
         require(
             entry.time_ms <= query.entry.time_ms + job.submission.timeout_ms + SEAL_GRACE_MS,
             ErrorCode.STALE,
             f"the seal of query {query.index} is later than its timeout",
         )
         require(
-            len(entry.masked_sum) == 8 * (plan.word_count + check_word_count),
+            len(entry.masked_sum) == 8 * (plan.word_count + self._check_words.sealed_count),
             ErrorCode.INVALID,
             f"masked_sum does not hold word_count={plan.word_count} words and the check words",
         )
@@ -178,12 +178,7 @@ class QueryTable:
         minimum_size = self._compute_minimum_size(job, query, unreachable_count)
         require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
         checksum = _update_cohort_checksum(job, changed, has_joined)
-        if job.rules.has_checksums:
-            _validate_checksums(
-                entry,
-                checksum,
-                compute_session_checksum(query.session_indices[node_indices]),
-            )
+        self._check_words.validate_seal(entry, checksum, query.session_indices[node_indices])
         offline_count = query.eligible_count - cohort_size - late_count - unreachable_count
         counts = [cohort_size, offline_count, late_count, unreachable_count]
         return statuses, node_indices, counts, checksum
@@ -199,7 +194,21 @@ class QueryTable:
         if job.void_count >= 2:
             reason = f"{job.void_count} consecutive results were void: {entry.reason}"
             job.record_pause(reason, query.entry.time_ms)
-        job.record_deficit()
+        self._record_deficit(job)
+
+    def end_queries(self, job: Job, recovery_index: int) -> None:
+        """End the job's queries with their mask keys. A sealed one keeps its charge.
+
+        If recovery_index is that of a forced recovery, and not 0, the sealed one remains until the
+        leader unmasks or voids it.
+        """
+        query = job.query
+        job.clear_queries()
+        if query and query.seal and recovery_index:
+            query.recovery_index = query.recovery_index or recovery_index
+            job.queries = [query]
+        elif query and query.seal:
+            self._record_deficit(job)
 
     def commit_step(self, entry: entries.StepCommitted, index: int) -> None:
         """Recompute the decision from the released sums, and advance the trajectory."""
@@ -207,8 +216,8 @@ class QueryTable:
         assert query.seal is not None
         plan = query.entry.plan
         require(
-            has_valid_check_words(job, entry.sums),
-            ErrorCode.CORRUPT if job.rules.has_checksums else ErrorCode.INVALID,
+            self._check_words.match_sums(job, entry.sums),
+            self._check_words.error_code,
             f"the check words of query {query.index} do not match its sums or its cohort",
         )
         accepted_index = decide_job_step(job, entry.sums)
@@ -250,6 +259,14 @@ class QueryTable:
             self._jobs.end_job(job, JobState.FINISHED, "", entry.time_ms)
         elif job.query and not _starts_at_incumbent(job.query.entry.plan, job.incumbent):
             self._jobs.discard_queries(job)
+
+    def _record_deficit(self, job: Job) -> None:
+        """Call this when a sealed query ends without a step."""
+        planned = job.steps[-1].remaining_rho_units if job.steps else job.context.rho_units
+        void_rho_units = job.spent_rho_units - job.coverage.rho_units
+        planned = min(planned, job.remaining_rho_units + void_rho_units)
+        if 100 * job.remaining_rho_units < _MIN_REMAINING_PERCENT * planned:
+            job.deficit_rho_units = planned - job.remaining_rho_units
 
     def _is_held(self, job: Job) -> bool:
         return job.requires_manual_resume
@@ -338,21 +355,6 @@ def _update_cohort_checksum(
     return (checksum - 2 * compute_cohort_checksum(changed[~has_joined])) % WORD_MODULUS
 
 
-def _validate_checksums(
-    entry: entries.CohortSealed, cohort_checksum: int, session_checksum: int
-) -> None:
-    for name, is_valid in (
-        ("masked sum", has_valid_checksum(np.frombuffer(entry.masked_sum, "<u8"))),
-        ("cohort", read_check_word(entry.masked_sum, COHORT_INDEX) == cohort_checksum),
-        ("list of nodes", read_check_word(entry.masked_sum, SESSIONS_INDEX) == session_checksum),
-    ):
-        require(
-            is_valid,
-            ErrorCode.CORRUPT,
-            f"the {name} of query {entry.query_index} does not match its checksum",
-        )
-
-
 def _find_funding_failure(job: Job, eligible_count: int) -> str:
     if eligible_count < MINIMUM_COHORT_SIZE:
         return TOO_FEW_RESIDENTS_REASON
@@ -403,23 +405,6 @@ def is_well_formed(plan: QueryPlan, job: Job) -> bool:
             for move in plan.moves
         )
     )
-
-
-def count_masked_words(job: Job, query: Query) -> int:
-    """Return the length of the query's masks, and of its unmasked sums."""
-    check_word_count = 1 if job.rules.has_checksums else _LEGACY_CHECK_WORD_COUNT
-    return query.entry.plan.word_count + check_word_count
-
-
-def has_valid_check_words(job: Job, sums: bytes) -> bool:
-    """Return whether sums can be the unmasked result of the job's sealed query."""
-    assert job.query is not None and job.query.seal is not None
-    seal = job.query.seal
-    if len(sums) != 8 * count_masked_words(job, job.query):
-        return False
-    if job.rules.has_checksums:
-        return has_valid_checksum(np.frombuffer(sums, "<i8"), seal.cohort_size)
-    return sums.endswith(np.array([seal.cohort_size, job.cohort_checksum], "<u8").tobytes())
 
 
 def decide_job_step(job: Job, sums: bytes) -> int:

@@ -53,4 +53,4 @@ class QuotaTable:
 
 
 def get_key(institution: str) -> str:
-    return fold_name(institution, has_fixed_folding=True)
+    return fold_name(institution)

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from choiceledger.ledger import entries
 from choiceledger.ledger.entries import (
     DEFAULT_OUTAGE_TOLERANCE_PERCENT,
     MINIMUM_COHORT_SIZE,
@@ -21,7 +22,6 @@ from choiceledger.ledger.entries import (
 from choiceledger.ledger.jobs.absences import Coverage, Status
 from choiceledger.ledger.jobs.accounts import Accounts, Reservations
 from choiceledger.ledger.jobs.populations import Population
-from choiceledger.ledger.legacy.formats import FormatRules, get_format_rules
 from choiceledger.ledger.nodes import Session
 from choiceledger.ledger.residents.consent import DataUse, extend_column
 from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
@@ -31,10 +31,6 @@ from choiceledger.queries.records import (
     NodeImbalance,
     get_task_kind,
 )
-
-# A job absorbs void queries that leave this part of its remaining budget, for 4.5 times the noise
-# in its later queries. A fit needs no more. See journal/void-queries.md.
-_MIN_REMAINING_PERCENT = 5
 
 
 def get_chosen_id(job_id: str) -> str:
@@ -270,8 +266,9 @@ class Job:
         return self.gather_reserved(np.arange(len(self.reservations.is_full)))
 
     @property
-    def rules(self) -> FormatRules:
-        return get_format_rules(self.format_version)
+    def is_legacy(self) -> bool:
+        """Whether an earlier release accepted the job. Only that release can run it."""
+        return self.format_version < entries.FORMAT_VERSION
 
     @property
     def use(self) -> DataUse:
@@ -280,33 +277,24 @@ class Job:
     @property
     def is_population_fixed(self) -> bool:
         """Whether residents who enrol or consent now must wait for the next job."""
-        return self.rules.fixes_population and self.spent_rho_units > 0
+        return self.spent_rho_units > 0 and self.population.opened_index > 0
 
     @property
     def admits_residents(self) -> bool:
         return not (self.is_population_fixed or self.submission.base_job_id)
 
     @property
-    def has_unenforced_hold(self) -> bool:
-        """Whether the job is held, and a leader of its own release would ignore that."""
-        return self.requires_manual_resume and not self.rules.records_rollbacks
-
-    @property
     def has_ambiguous_seal(self) -> bool:
         """Whether the query has outlasted a vouch, and must never be unmasked.
 
         An abandoned log may have released it for another cohort if a later leader could seal it.
-        From format 5, that is so only for a search query. After a restore, the charges that nodes
+        That is so for a search query, and any legacy job's. After a restore, the charges that nodes
         return may be of a log without this seal, and would absorb its charge.
         """
         return bool(
             self.query
             and self.query.recovery_index
-            and (
-                self.query.entry.plan.is_search
-                or self.format_version < 5
-                or self.requires_manual_resume
-            )
+            and (self.query.entry.plan.is_search or self.is_legacy or self.requires_manual_resume)
         )
 
     @property
@@ -347,9 +335,7 @@ class Job:
     @property
     def is_idle(self) -> bool:
         """Whether the job is paused, and would lose nothing by returning to the queue."""
-        return (
-            self.rules.has_job_limits and self.state is JobState.PAUSED and not self.spent_rho_units
-        )
+        return self.state is JobState.PAUSED and not self.spent_rho_units
 
     @property
     def default_outage_tolerance_percent(self) -> int:
@@ -372,15 +358,6 @@ class Job:
         self.state, self.reason, self.missing_nodes = JobState.PAUSED, reason, BitMap()
         if self.paused_at_ms is None:
             self.paused_at_ms = time_ms
-
-    def record_deficit(self) -> None:
-        """Call this when a sealed query ends without a step."""
-        planned = self.steps[-1].remaining_rho_units if self.steps else self.context.rho_units
-        void_rho_units = self.spent_rho_units - self.coverage.rho_units
-        planned = min(planned, self.remaining_rho_units + void_rho_units)
-        is_exhausted = 100 * self.remaining_rho_units < _MIN_REMAINING_PERCENT * planned
-        if is_exhausted and self.format_version >= 5:
-            self.deficit_rho_units = planned - self.remaining_rho_units
 
     def clear_queries(self) -> None:
         self.is_last_query_sealed &= not self.unsealed_queries

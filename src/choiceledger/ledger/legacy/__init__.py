@@ -1,1 +1,1 @@
-"""What only the replay of earlier ledger formats needs."""
+"""What only earlier ledger formats need. Each `format_N` overrides the rules of the next one."""

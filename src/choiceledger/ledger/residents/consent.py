@@ -11,7 +11,6 @@ import numpy as np
 from msgspec import UNSET
 from numpy.typing import NDArray
 
-from choiceledger.ledger.case_folding import fold_names
 from choiceledger.ledger.entries import (
     PUBLIC_KEY_SIZE,
     Grant,
@@ -20,6 +19,7 @@ from choiceledger.ledger.entries import (
     Rule,
     Sample,
 )
+from choiceledger.ledger.nodes import NodeRules
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.residents.increases import Increase, IncreaseTable
 from choiceledger.ledger.residents.key_table import IdTable, KeyTable
@@ -67,10 +67,9 @@ class _Scope(NamedTuple):
     institutions: tuple[str, ...] | None
     columns: tuple[str, ...] | None
 
-    def permits_use(self, use: DataUse, has_fixed_folding: bool) -> bool:
+    def permits_use(self, use: DataUse, rules: NodeRules) -> bool:
         return all(
-            permitted is None
-            or fold_names(requested, has_fixed_folding) <= fold_names(permitted, has_fixed_folding)
+            permitted is None or rules.fold_names(requested) <= rules.fold_names(permitted)
             for permitted, requested in (
                 (self.purposes, (use.purpose,)),
                 (self.institutions, (use.institution,)),
@@ -140,10 +139,10 @@ class ConsentTable:
         self._node_runs: NodeRuns | None = None
         self._min_expiry_ms = int(self["expires_at_ms"].min(initial=_NO_EXPIRY_MS))
         self._permissions: dict[DataUse, NDArray[np.bool_]] = {}
-        self._has_fixed_folding = True
+        self._rules = NodeRules()
 
-    def set_case_folding(self, has_fixed_folding: bool) -> None:
-        self._has_fixed_folding, self._permissions = has_fixed_folding, {}
+    def set_rules(self, rules: NodeRules) -> None:
+        self._rules, self._permissions = rules, {}
 
     def __len__(self) -> int:
         return len(self.resident_ids)
@@ -210,7 +209,7 @@ class ConsentTable:
                 self._permissions.clear()
             scopes = self._scope_table.scopes
             is_permitted = np.array(
-                [scope.permits_use(use, self._has_fixed_folding) for scope in scopes], np.bool_
+                [scope.permits_use(use, self._rules) for scope in scopes], np.bool_
             )
             self._permissions[use] = is_permitted.take(self["scope_index"])
         consent: NDArray[np.bool_] = self._permissions[use] & ~self["is_revoked"]
@@ -318,7 +317,7 @@ class ConsentTable:
     def _write_rule(self, rows: list[int], rule: Rule, allowance: int) -> None:
         scope = _Scope(rule.purposes, rule.institutions, rule.columns)
         for use, is_permitted in self._permissions.items():
-            is_permitted[rows] = scope.permits_use(use, self._has_fixed_folding)
+            is_permitted[rows] = scope.permits_use(use, self._rules)
         columns = self.columns
         columns["scope_index"][rows] = self._scope_table.acquire_scope(scope, len(rows))
         expires_at_ms = _NO_EXPIRY_MS if rule.expires_at_ms is None else rule.expires_at_ms

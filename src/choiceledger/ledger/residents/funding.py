@@ -105,6 +105,10 @@ class Balances:
 
 
 class Funding:
+    """A resident's record counts the queries missed with one of counted_statuses."""
+
+    counted_statuses: tuple[Status, ...] = ABSENT_STATUSES
+
     def __init__(self, consent: ConsentTable, registry: NodeRegistry) -> None:
         self._consent = consent
         self._registry = registry
@@ -155,20 +159,14 @@ class Funding:
         consenting = self._update_members(job, time_ms)
         job.extend_columns(len(consenting))
         accounts, balances = job.accounts, Balances(self._consent, other_jobs)
-        is_full = consenting
-        if job.refused and job.rules.funds_whole_job:
-            is_full = consenting & ~accounts.is_refused  # A refusal is final.
+        is_full = self._exclude_refused(job, consenting)
         funded, rows = is_full, self._list_unchecked_rows(job, is_full, balances)
         amounts = np.zeros(0, np.int64)
         if len(rows):
             codes, unreserved = accounts.codes[rows], balances.compute_unreserved(rows)
             costs = accounts.compute_costs(job.reserved_rho_units)[codes]
-            needed = accounts.compute_costs(job.unsealed_rho_units + query_rho_units)[codes]
-            is_funded = unreserved >= needed
-            if job.rules.funds_whole_job:
-                # The first charge needs the whole job to be funded.
-                is_funded &= (accounts.table[Field.USED, codes] > 0) | (unreserved >= costs)
-                unreserved *= is_funded
+            needed_rho_units = job.unsealed_rho_units + query_rho_units
+            is_funded, unreserved = self._fund_residents(job, codes, unreserved, needed_rho_units)
             amounts, funded, is_full = np.clip(unreserved, 0, costs), is_full.copy(), is_full.copy()
             funded[rows], is_full[rows] = is_funded, is_funded & (amounts == costs)
             is_partial = ~is_full[rows] & (amounts > 0)
@@ -180,25 +178,19 @@ class Funding:
 
     def charge_cohort(self, job: Job, statuses: NDArray[np.int8], rho_units: int) -> None:
         """Charge the included residents for one query, and count the others' absences."""
-        accounts, reservations = job.accounts, job.reservations
+        accounts = job.accounts
         accounts.set_statuses(statuses)
         costs, cohort = accounts.compute_costs(rho_units), job.cohort
-        is_full, rows = reservations.is_full, reservations.partial_rows
-        if not job.rules.funds_whole_job:  # Absent residents kept their whole reservations.
-            rows, is_full = np.union1d(rows, np.flatnonzero(is_full & ~cohort)), is_full & cohort
+        is_full, rows = self._list_reservations(job)
         amounts = job.gather_reserved(rows) - cohort[rows] * costs[accounts.codes[rows]]
         # Giving the other codes an included one's cost spares corrections when all those agree.
         is_included = accounts.table[Field.STATUS] == Status.INCLUDED
         costs[~is_included] = costs[is_included.argmax()]
         spent = self._consent["spent"][: len(cohort)]
         accounts.add_values(spent, cohort, costs)
-        counted_statuses = ABSENT_STATUSES if job.rules.counts_all_absences else [Status.LATE]
-        accounts.record_query(rho_units, counted_statuses)
+        accounts.record_query(rho_units, self.counted_statuses)
         job.spent_rho_units += rho_units
-        if job.rules.funds_whole_job:
-            # What this query reserved from absent residents could make another job refuse them.
-            remaining_costs = accounts.compute_costs(job.reserved_rho_units)
-            amounts = np.minimum(amounts, remaining_costs[accounts.codes[rows]])
+        amounts = self._limit_amounts(job, rows, amounts)
         job.reservations = Reservations(job.reserved_rho_units, is_full, rows, amounts)
 
     def limit_cost(self, job: Job, other_jobs: list[Job], cost: int, percent: int) -> int:
@@ -223,16 +215,10 @@ class Funding:
         time_ms = job.updated_at_ms if time_ms is None else time_ms
         consenting, _ = self._compute_job_consent(job, time_ms)
         eligible = consenting & self._flag_funded(job)
-        is_member = extend_column(job.population.members, len(consenting))
-        if not job.admits_residents:
-            eligible &= is_member
-        elif job.rules.fixes_population:
-            rows = np.flatnonzero(consenting & ~is_member)
-            unspent = Balances(self._consent, []).compute_unreserved(rows)
-            eligible[rows] |= unspent >= _compute_remaining_cost(job)
-        else:  # Those who had paid could return.
-            is_charged = job.accounts.table[Field.USED].astype(np.bool_)[job.accounts.codes]
-            eligible |= consenting & extend_column(is_charged, len(consenting))
+        if job.admits_residents:
+            eligible |= self._flag_joiners(job, consenting)
+        else:
+            eligible &= extend_column(job.population.members, len(consenting))
         if job.refused:
             eligible &= ~extend_column(job.accounts.is_refused, len(eligible))
         return self._consent.get_node_runs().count_flags(eligible, len(self._registry.nodes))
@@ -245,24 +231,66 @@ class Funding:
         eligible &= population.unpack_last_members(len(eligible))
         return population.count_later_changes(eligible, nodes, self._registry)
 
+    def is_displaceable(self, job: Job) -> bool:
+        """Return whether a new job may count on the allowance that job has reserved."""
+        return job.is_idle
+
+    def record_last_members(self, job: Job) -> None:
+        """Keep the population of an ended job, for later jobs that name it as their base."""
+        if job.steps:
+            members = job.population.members & ~job.accounts.is_refused
+            job.population.last_members = np.packbits(members).tobytes()
+
     def _update_members(self, job: Job, time_ms: int) -> NDArray[np.bool_]:
         """Return who consents and may take part, and count the others."""
         consenting, exclusions = self._compute_job_consent(job, time_ms)
-        if job.rules.declares_moves:
-            exclusions = self._count_nonmembers(job, consenting, exclusions)
-        elif job.is_population_fixed:
-            # Residents whose node has since gained the columns, or returned, are still left out.
-            exclusions = exclusions._replace(
-                missing_column_count=max(exclusions.missing_column_count, job.missing_column_count),
-                unexpected_count=max(exclusions.unexpected_count, job.unexpected_count),
-            )
+        exclusions = self._count_nonmembers(job, consenting, exclusions)
         if not job.admits_residents:
             consenting &= extend_column(job.population.members, len(consenting))
         _, _, job.missing_column_count, job.unexpected_count = exclusions
-        if job.rules.fixes_population:
-            job.population.members = consenting
+        self._record_members(job, consenting)
         job.consenting_count = _count(consenting)
         return consenting
+
+    def _record_members(self, job: Job, members: NDArray[np.bool_]) -> None:
+        job.population.members = members
+
+    def _exclude_refused(self, job: Job, consenting: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """A refusal is final."""
+        return consenting & ~job.accounts.is_refused if job.refused else consenting
+
+    def _fund_residents(
+        self, job: Job, codes: NDArray[np.integer], unreserved: NDArray[np.int64], rho_units: int
+    ) -> tuple[NDArray[np.bool_], NDArray[np.int64]]:
+        """Return who can pay rho_units, and the allowance that the job may reserve from each."""
+        accounts = job.accounts
+        is_funded = unreserved >= accounts.compute_costs(rho_units)[codes]
+        # The first charge needs the whole job to be funded.
+        is_funded &= (accounts.table[Field.USED, codes] > 0) | (
+            unreserved >= accounts.compute_costs(job.reserved_rho_units)[codes]
+        )
+        return is_funded, unreserved * is_funded
+
+    def _list_reservations(self, job: Job) -> tuple[NDArray[np.bool_], NDArray[np.intp]]:
+        """Return whose reservation is full after a charge, and the rows of the partial ones."""
+        return job.reservations.is_full, job.reservations.partial_rows
+
+    def _limit_amounts(
+        self, job: Job, rows: NDArray[np.intp], amounts: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        """What a query reserved from absent residents could make another job refuse them."""
+        remaining_costs = job.accounts.compute_costs(job.reserved_rho_units)
+        return np.minimum(amounts, remaining_costs.take(job.accounts.codes[rows]))
+
+    def _flag_joiners(self, job: Job, consenting: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Return those who consent and are not members, but whose allowance would fund the job."""
+        is_joiner: NDArray[np.bool_] = consenting & ~extend_column(
+            job.population.members, len(consenting)
+        )
+        rows = np.flatnonzero(is_joiner)
+        unspent = Balances(self._consent, []).compute_unreserved(rows)
+        is_joiner[rows] = unspent >= _compute_remaining_cost(job)
+        return is_joiner
 
     def _list_unchecked_rows(
         self, job: Job, flags: NDArray[np.bool_], balances: Balances

@@ -93,19 +93,6 @@ def select_taken_ids(
     return tuple(sorted(set[str]().union(*taken_ids)))
 
 
-def list_movable_rows(
-    consent: ConsentTable, registry: NodeRegistry, node: Node, statement: ResidentsMoved
-) -> list[int]:
-    """Return the residents that a statement of format 4 moves to node, or raise RejectedError."""
-    index = _require_source(registry, node, statement).index
-    roster = consent.get_roster(node.index)
-    return [
-        row
-        for row, each in locate_residents(consent, registry, node, statement.public_keys).items()
-        if each.node_index == index and not each.is_erased and each.resident_id not in roster
-    ]
-
-
 def get_revoked_node(registry: NodeRegistry, name: str) -> Node:
     node = registry.nodes_by_name.get(name)
     if node is None:
@@ -184,7 +171,7 @@ def list_accepted_rows(
     consent: ConsentTable, registry: NodeRegistry, node: Node, statement: MoveAccepted
 ) -> BitMap:
     """Return the residents that statement moves to node, or raise RejectedError."""
-    source, index = _require_source(registry, node, statement), statement.move_index
+    source, index = require_source(registry, node, statement), statement.move_index
     move = registry.declared_moves.get(index)
     require(
         index == UNDECLARED_INDEX
@@ -212,7 +199,7 @@ def require_free_ids(consent: ConsentTable, target: Node, rows: BitMap) -> None:
         )
 
 
-def _require_source(
+def require_source(
     registry: NodeRegistry, node: Node, statement: ResidentsMoved | MoveAccepted
 ) -> Node:
     index = statement.source_index

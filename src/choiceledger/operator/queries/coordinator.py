@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import Job, Query, get_chosen_id
+from choiceledger.ledger.legacy.results import describe_upgrade_pause
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.local_ledger import MAX_FLUSH_ROW_COUNT
 from choiceledger.operator.messages import ShareReply
@@ -28,10 +29,6 @@ _EXPIRY_GRACE_MS = 600_000
 _CLOCK_REPORT_INTERVAL_MS = 30_000
 _MAX_REASON_LENGTH = 10_000
 _FORCED_RECOVERY_REASON = "a vouch has ended the query's mask keys"
-_EARLIER_RELEASE_REASON = (
-    "upgrade: only the earlier release can finish this job. Start one operator, the relays and "
-    "the nodes on that release, or cancel the job"
-)
 
 
 @dataclass
@@ -94,7 +91,7 @@ class Coordinator:
                     entries.QueryVoided(job.query.index, _FORCED_RECOVERY_REASON)
                 )
                 continue
-            if job.format_version < entries.FORMAT_VERSION and not job.has_unenforced_hold:
+            if job.is_legacy:
                 self._pause_earlier_job(job, run, time_ms)
                 continue
             if (job.requires_manual_resume or job.deficit_rho_units) and not job.query:
@@ -159,7 +156,7 @@ class Coordinator:
                 self._increase_index = self._ledger.propose(entry)
 
     def _upgrade_format_if_ready(self) -> None:
-        if self._upgrade_index or self._ledger.state.format_version == entries.FORMAT_VERSION:
+        if self._upgrade_index or not self._ledger.state.is_legacy:
             return
         time_ms = self._peers.compute_time_ms()
         # The upgrade fails the active jobs, which is free only for those that have spent nothing.
@@ -173,11 +170,10 @@ class Coordinator:
         """Planners and nodes differ between releases, so only the job's own can continue it."""
         if self._upgrade_index or self._peers.list_running_outdated_operators():
             return
-        if job.rules.has_job_limits and (reason := self._find_failure(job, run)):
+        if reason := self._find_failure(job, run):
             run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
-        elif job.spent_rho_units and job.reason != _EARLIER_RELEASE_REASON:
-            entry = entries.JobPaused(job.job_id, _EARLIER_RELEASE_REASON, time_ms)
-            run.pipeline.propose_entry(entry)
+        elif job.spent_rho_units and job.reason != (reason := describe_upgrade_pause(job)):
+            run.pipeline.propose_entry(entries.JobPaused(job.job_id, reason, time_ms))
 
     def _find_failure(self, job: Job, run: _JobRun) -> str:
         """Return why the job cannot continue, or an empty string."""
@@ -195,7 +191,7 @@ class Coordinator:
         if job.paused_at_ms is None:
             run.unpaused_ms = now_ms
             return False
-        is_in_flight = job.query and job.format_version == entries.FORMAT_VERSION
+        is_in_flight = job.query and not job.is_legacy
         if is_in_flight or now_ms < run.unpaused_ms + min(timeout_ms, _EXPIRY_GRACE_MS):
             return False
         time_ms = self._peers.compute_time_ms(prefers_earlier=True)
@@ -205,8 +201,7 @@ class Coordinator:
 
 
 def _describe_hold(job: Job) -> str:
-    action = "continue" if job.rules.has_outage_limits else "cancel"
-    reason = f"run `choiceledger job {action} {get_chosen_id(job.job_id)}`"
+    reason = f"run `choiceledger job continue {get_chosen_id(job.job_id)}`"
     if job.requires_manual_resume:
         reason = (
             "the ledger was restored from a backup or an old disk, which may lack later "

@@ -89,7 +89,7 @@ class FaultRecorder:
         if (
             (self._kinds or faults.quarantined_names)
             and self._proposed_index <= ledger.state.applied_index
-            and ledger.state.format_version == entries.FORMAT_VERSION
+            and not ledger.state.is_legacy
             and (time_ms := self._compute_time_ms()) is not None
             and not self._propose_fault(time_ms)
         ):

@@ -10,7 +10,13 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from choiceledger.ledger.entries import NodeRegistered, NodeSigned
+from choiceledger.ledger.entries import (
+    CopiesErased,
+    DiariesErased,
+    MoveAccepted,
+    NodeRegistered,
+    NodeSigned,
+)
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.residents import moves
@@ -170,7 +176,7 @@ class NodeSyncServer:
             (consent.resident_ids[row], row)
             for row in roster.rows[roster_start:][:ROSTER_PAGE_SIZE].tolist()
         ]
-        rules, copy_rows = registry.rules, node.erased_copy_indices
+        supports_type, copy_rows = state.statements.supports_type, node.erased_copy_indices
         if is_same_history and request.erased_copy_count == len(copy_rows):
             copy_rows = ()
         record = NodeRecord(
@@ -188,8 +194,8 @@ class NodeSyncServer:
             state.dictionary_version,
             None if request.dictionary_version == state.dictionary_version else state.dictionary,
             len(roster),
-            BitMap(node.erased_indices).serialize() if rules.records_erasures else None,
-            registry.location_revision if rules.moves_residents else None,
+            BitMap(node.erased_indices).serialize() if supports_type(DiariesErased) else None,
+            registry.location_revision if supports_type(CopiesErased) else None,
             tuple((consent.resident_ids[row], consent.public_keys[row]) for row in copy_rows),
             _answer_lookup(state, node, request.lookup) if node.certificates else None,
             move_offers=moves.list_declared_offers(consent, registry, node),
@@ -220,7 +226,7 @@ def _answer_lookup(
         tuple(
             moves.create_offer(consent, registry, node, source, moves.UNDECLARED_INDEX)
             for source in map(registry.nodes.__getitem__, sorted(holder_indices))
-            if source.is_revoked and registry.rules.declares_moves
+            if source.is_revoked and state.statements.supports_type(MoveAccepted)
         ),
     )
 

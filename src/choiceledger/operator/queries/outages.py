@@ -327,7 +327,7 @@ class AbsenceRecorder:
         is_absent = (is_unready & was_absent) | (self._unready_ms > OUTAGE_WAIT_MS)
         if (
             now_ms >= self._next_entry_ms
-            and state.format_version == entries.FORMAT_VERSION
+            and not state.is_legacy
             and (is_absent != was_absent).any()
             and (time_ms := compute_time_ms()) is not None
         ):

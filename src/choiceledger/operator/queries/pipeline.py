@@ -196,7 +196,6 @@ class QueryPipeline:
                     self._ledger,
                     context.faults,
                     context.send_to_peer,
-                    job,
                     query,
                     context.peers.list_reachable_peers(),
                 )

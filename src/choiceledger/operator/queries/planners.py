@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from choiceledger.base.fair_queue import InstitutionQueue
-from choiceledger.ledger.entries import FORMAT_VERSION, QueryOpened, StepCommitted, decode_entry
+from choiceledger.ledger.entries import QueryOpened, StepCommitted, decode_entry
 from choiceledger.ledger.jobs.query_table import decide_job_step
 from choiceledger.ledger.jobs.records import Job, Query, Seal, Step
 from choiceledger.operator.local_ledger import LocalLedger
@@ -74,7 +74,7 @@ class PlannerCache:
             self._worker.send_message(JobEnded(job_id))
         if self._ledger.state.applied_index >= self._ledger.replica.commit_index:
             for job in active_jobs.values():
-                if not job.is_queued and job.format_version == FORMAT_VERSION:
+                if not (job.is_queued or job.is_legacy):
                     self._replay_steps(job)
 
     def handle_result(self, result: PlanResult) -> None:

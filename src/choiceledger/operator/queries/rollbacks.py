@@ -6,7 +6,6 @@ before it answers the node, and the ledger then holds its active jobs.
 
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import RollbackDetected
-from choiceledger.ledger.legacy.formats import get_format_rules
 from choiceledger.operator.local_ledger import LocalLedger, has_checkpoint
 
 
@@ -23,7 +22,7 @@ class RollbackDetector:
         if (
             not (checkpoint and state.recovery_count)
             or checkpoint.recovery_count < state.rollback_recovery_number
-            or not get_format_rules(state.format_version).records_rollbacks
+            or not state.rules.records_rollbacks
             or has_checkpoint(state, ledger.replica.get_hash, checkpoint)
         ):
             return True

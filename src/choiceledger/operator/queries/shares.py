@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.ledger.jobs.query_table import count_masked_words
 from choiceledger.ledger.jobs.records import Query, Seal
 from choiceledger.ledger.nodes import Session
 from choiceledger.operator.keys import EpochKey, KeyKeeper
@@ -161,8 +160,7 @@ class ShareHolder:
             if self._sent_sessions is not query.sessions:
                 self._sent_sessions = query.sessions
                 self._send_sessions(query.sessions, query.operator_keys)
-            job = self._ledger.state.jobs.active[query.entry.job_id]
-            word_count = count_masked_words(job, query)
+            word_count = self._ledger.state.rules.check_words.count_masked_words(query)
             request = MaskRequest(query.hash, session_indices, tuple(missing), word_count)
             self._worker.send_request(request)
         return {key_index: share for key_index, share in shares.items() if share is not None}

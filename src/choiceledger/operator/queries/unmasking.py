@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 from choiceledger.ledger.cohorts import decode_indices
 from choiceledger.ledger.entries import CohortSealed, decode_entry
 from choiceledger.ledger.faults import FaultKind
-from choiceledger.ledger.jobs.query_table import count_masked_words, has_valid_check_words
 from choiceledger.ledger.jobs.records import Job, Query, Seal
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest
@@ -56,13 +55,13 @@ class ShareCollection:
         ledger: LocalLedger,
         faults: FaultRecorder,
         send: Callable[[str, PeerMessage], None],
-        job: Job,
         query: Query,
         reachable_peers: Collection[str],
     ) -> None:
         self.query_hash = query.hash
         self._ledger, self._send, self._query = ledger, send, query
-        self._faults, self._word_count = faults, count_masked_words(job, query)
+        self._check_words = ledger.state.rules.check_words
+        self._faults, self._word_count = faults, self._check_words.count_masked_words(query)
         self._recomputation_count, self._confirmation_deadline_ms = 0, 0.0
         self._has_new_shares = False
         self._retry_ms: float | None = None
@@ -164,7 +163,7 @@ class ShareCollection:
             for shares in self._generate_choices():
                 rows = np.frombuffer(b"".join(shares), "<u8").reshape(len(shares), -1)
                 sums = self._extend_signs(masked_sum - rows.sum(axis=0)).tobytes()
-                if has_valid_check_words(job, sums):
+                if self._check_words.match_sums(job, sums):
                     valid_sums = sums
                     valid_choices.append(shares)
                 elif not self._is_difference(sums, masked_sum, rows):

@@ -4,6 +4,7 @@ import math
 
 from choiceledger.api import jobs as api
 from choiceledger.ledger.jobs.records import Job, JobState
+from choiceledger.ledger.legacy import results as legacy
 from choiceledger.queries.records import get_task_kind
 
 # In sampling errors. A small consortium has no outage tolerance, and retirements last for ever.
@@ -16,15 +17,15 @@ def create_coverage(job: Job) -> api.Coverage | None:
     totals = job.coverage
     offline, late, unreachable = (each / totals.rho_units for each in totals.weighted_shares)
     population = job.population
+    refused_count, columnless_count = legacy.count_refused_and_columnless(job)
     counts = {
         "not_expected": job.unexpected_count,
         "retired": population.retired_count,
         "erased": population.erased_count,
-        "missing_column": job.missing_column_count * job.rules.declares_moves,
+        "missing_column": columnless_count,
         "joined_late": population.joined_count,
     }
     consenting_count = max(1, job.consenting_count + sum(counts.values()))
-    refused_count = population.refused_count if job.rules.declares_moves else len(job.refused)
     return api.Coverage(
         included=1 - offline - late - unreachable,
         offline=offline,
@@ -53,8 +54,7 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
         cause = "left"
         if not job.population.diary_version:
             cause += ", or their node had to read other diaries,"
-        if not job.rules.retains_diary_versions:
-            cause = "left, or their node imported trips,"
+        cause = legacy.describe_earlier_changes(job) or cause
         earlier = ", or since those that it continues began" * bool(job.submission.base_job_id)
         warnings.append(
             f"{changed_count:,} residents {cause} while the job ran{earlier}. "
@@ -105,12 +105,10 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
 
 
 def _describe_allowance(job: Job) -> str:
-    """A job of an earlier format keeps the intervals that its release gave it."""
     return (
-        "The release that ran this job did not widen its intervals, so they may not cover",
-        "The intervals are widened to cover at most",
-        "The intervals for all eligible residents are widened to cover at most twice",
-    )[job.rules.outage_deviation_count]
+        legacy.describe_earlier_widening(job)
+        or "The intervals for all eligible residents are widened to cover at most twice"
+    )
 
 
 def _describe_bias(missing_share: float, resident_count: int) -> str:

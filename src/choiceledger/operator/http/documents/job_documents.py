@@ -13,6 +13,7 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.estimation.measurement.matrices import unpack_triangle
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.records import Job, JobState, JobSummary, get_chosen_id
+from choiceledger.ledger.legacy import results as legacy
 from choiceledger.model.recorded_correlations import list_implied_pairs
 from choiceledger.operator.http.documents.job_coverage import (
     create_coverage,
@@ -51,7 +52,7 @@ def get_model_text(job: Job) -> str:
         text = task.fits[0].model_text
     else:
         text = task.model_text if isinstance(task, FitTask) else ""
-    return text if job.rules.separates_unlisted_pairs else list_implied_pairs(text)
+    return list_implied_pairs(text) if legacy.has_implied_correlations(job) else text
 
 
 def get_parameters(job: Job) -> Sequence[float]:
@@ -94,7 +95,11 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         warnings = (*list_coverage_warnings(job, coverage), *warnings)
     if job.missing_column_count:
         warnings += (describe_missing_columns(job.missing_column_count),)
-    if job.rules.has_dictionary and job.submission.column_names and not job.submission.constraints:
+    if (
+        legacy.has_dictionary_check(job)
+        and job.submission.column_names
+        and not job.submission.constraints
+    ):
         warnings += (NO_DICTIONARY_WARNING,)
     usable_count = estimate.usable_resident_count
     return api.JobStatus(
@@ -273,7 +278,7 @@ def _collect_statistics(estimate: Estimate, kind: str) -> dict[str, api.Statisti
 def _is_partly_converged(job: Job, estimate: Estimate) -> bool:
     return (
         job.state is JobState.FINISHED
-        and job.rules.omits_undetermined_errors
+        and legacy.omits_undetermined_errors(job)
         and not estimate.converged
         and any(estimate.standard_errors)
     )
