@@ -29,6 +29,7 @@ from choiceledger.estimation.measurement.rounds import (
 )
 from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.estimation.nonlinear.driver import run_nonlinear_fit
+from choiceledger.estimation.nonlinear.equivalent_solutions import reanchor_atlas
 from choiceledger.estimation.nonlinear.global_search import search_surface
 from choiceledger.estimation.nonlinear.linear_search import (
     align_coordinates,
@@ -160,6 +161,7 @@ def _finish_fit(
             is_repeated = prepare_repetition(session, scales, estimation)
         inference, estimate = estimation.inference, estimation.estimate
         if session.atlas:
+            reanchor_atlas(session.atlas)
             session.atlas.unbounded_position = inference.unprojected_point[session.atlas.indices]
         # The log-likelihood of a nearby point is better than a much noisier one.
         earlier = releases if session.remaining_fraction < session.final_fraction / 2 else None

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from choiceledger.estimation.pooled.derivatives import Derivatives
 from choiceledger.estimation.pooled.differences import differentiate_design
+from choiceledger.estimation.pooled.equivalent_solutions import select_canonical_parameters
 from choiceledger.estimation.pooled.formulation import START_SIGMA, Formulation, derive_start
 from choiceledger.estimation.pooled.inference import compute_inference
 from choiceledger.estimation.pooled.objective import Objective
@@ -173,7 +174,7 @@ def _refine_start(
         space = _measure_space(model, objective, units, values)
         evaluate = partial(_evaluate_model, model, space.units, objective, 1)
         optimum = maximize_likelihood(evaluate, space, values, _TOLERANCE)
-        values = optimum.values
+        values = select_canonical_parameters(model, objective.diaries, optimum.values)
     return optimum, space
 
 

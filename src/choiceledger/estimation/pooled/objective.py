@@ -63,7 +63,7 @@ class Objective:
 
     def __init__(self, model: Model, diaries: Diaries, rows: Indexes, workers: Workers) -> None:
         self._workers, terms = workers, build_terms(model)
-        self._model, self._diaries, self._pass_count = model, diaries, 0
+        self._model, self.diaries, self._pass_count = model, diaries, 0
 
         max_trip_count = _BATCH_ELEMENT_COUNT // (terms.coefficient_count * len(model.alternatives))
         shifts = np.random.default_rng(0).random((len(rows), 1 + terms.random_count))
@@ -96,7 +96,7 @@ class Objective:
     def create_sample(self, max_trip_count: int) -> "Objective":
         """Return the objective of evenly spaced residents with about that many usable trips."""
         rows = self.usable_rows[:: -(-self.trip_count // max_trip_count)]
-        return Objective(self._model, self._diaries, rows, self._workers)
+        return Objective(self._model, self.diaries, rows, self._workers)
 
     def map_designs(self, function: Callable[[Design], _Result]) -> list[_Result]:
         description = f"Scoring {len(self.usable_rows):,} residents"
