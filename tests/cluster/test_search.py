@@ -68,10 +68,27 @@ def test_member_is_a_fit_that_reports_ratios_and_analyses_accept(cluster, search
 def test_search_itself_and_unknown_members_are_refused_as_fits(cluster, search):
     with pytest.raises(ApiError, match=r"name one of its models, such as study\.1"):
         cluster.client.validate(search.job_id, **BUDGET)
-    with pytest.raises(ApiError, match=r"unknown job 'study\.5'"):
+    with pytest.raises(ApiError, match=r"unknown job 'study\.5': .* study\.1 to study\.4"):
         cluster.client.get_job("study.5")
     with pytest.raises(JobError, match="name the whole job, study"):
         cluster.client.cancel("study.1")
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [("share", "--with", "other"), ("continue",), ("limits", "--outage-limit", 20), ("cancel",)],
+)
+def test_command_that_changes_a_job_names_the_search_of_a_member(cluster, search, arguments):
+    result = cluster.run_command("job", arguments[0], "study.1", *arguments[1:])
+    assert "study.1 is one model of a search; name the whole job, study" in get_error_line(result)
+
+
+def test_waiting_for_a_member_waits_for_its_search(cluster):
+    cluster.client.submit_search({"catalog": CATALOG_TEXT}, job_id="pending", **BUDGET)
+    job = cluster.client.wait("pending.2")
+    assert (job.job_id, job.kind, job.state) == ("pending.2", "fit", "finished")
+    with pytest.raises(ApiError, match=r"part of a search .* `fit --start-from pending\.2`"):
+        cluster.client.extend("pending.2")
 
 
 def test_search_and_a_later_variant_spend_what_their_precision_needs(cluster):

@@ -166,11 +166,15 @@ class JobClient:
                 to get its first answer from the consortium.
         """
         silence = contextlib.nullcontext(lambda job: None)
-        with display_progress(job_id) if self._shows_progress else silence as report_progress:
-            job = self._poll_job(job_id, (report_progress, on_status), timeout_seconds)
+        # A search's models exist once it has finished.
+        whole_id = job_id.partition(".")[0]
+        with display_progress(whole_id) if self._shows_progress else silence as report_progress:
+            job = self._poll_job(whole_id, (report_progress, on_status), timeout_seconds)
         if job.state != "finished":
             raise JobEndedError(job)
-        return job
+        if whole_id == job_id:
+            return job
+        return self._read_job_document(job_id, "", api.JobStatus, _RETRY_SECONDS)
 
     def get_details(self, job_id: str) -> api.JobDetails:
         """Return the job with the parts that are too large for every read."""
@@ -189,14 +193,30 @@ class JobClient:
     def _read_job_document(
         self, job_id: str, suffix: str, document_type: type[_Document], retry_seconds: float = 0
     ) -> _Document:
-        return self._connection.request_document(
-            "GET", _get_job_path(job_id) + suffix, document_type, retry_seconds=retry_seconds
-        )
+        path, (search_id, separator, _) = _get_job_path(job_id) + suffix, job_id.partition(".")
+        try:
+            return self._connection.request_document(
+                "GET", path, document_type, retry_seconds=retry_seconds
+            )
+        except ApiError as error:
+            if separator and error.code == ErrorCode.UNKNOWN_JOB:
+                raise ApiError(
+                    error.code, f"{error}: {self._describe_members(search_id)}"
+                ) from None
+            raise
+
+    def _describe_members(self, job_id: str) -> str:
+        job = self.get_job(job_id)
+        if job.kind != "search":
+            return f"{job_id} is not a search"
+        if job.state != "finished":
+            return f"search {job_id} is {job.state}, and has no models unless it finishes"
+        return f"the models of search {job_id} are {job_id}.1 to {job_id}.{len(job.models)}"
 
     def _post_outage_request(self, job_id: str, request: api.OutageRequest) -> api.JobStatus:
+        path = f"{_get_whole_job_path(job_id)}/outage"
         self._read_job_document(job_id, "", api.JobStatus, _RETRY_SECONDS)
         query = {"read_index": self._connection.view.checkpoint.index}
-        path = f"{_get_job_path(job_id)}/outage"
         return self._connection.request_document(
             "POST", path, api.JobStatus, request, query=query, retry_seconds=_RETRY_SECONDS
         )
