@@ -40,7 +40,7 @@ from choiceledger.node.presence import PresenceHistory
 from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.units import QUANTIZED_NORM
-from choiceledger.protocol.messages import HEARTBEAT_INTERVAL_MS
+from choiceledger.protocol.presence import HEARTBEAT_INTERVAL_MS
 from choiceledger.queries.absence import REPLICATE_COUNT
 from choiceledger.queries.blocks import BlockVectors, apply_weighting
 from choiceledger.queries.node_weights import (

@@ -20,7 +20,7 @@ from benchmarks.cluster.latencies import summarize_milliseconds
 from benchmarks.cluster.scripted_nodes import SIGNING_RESIDENT_COUNT
 from choiceledger.base.runtime import run_process
 from choiceledger.client.client import Client
-from choiceledger.operator.process import run_operator
+from choiceledger.operator.runtime.process import run_operator
 from choiceledger.relay.process import run_relay
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.simulation.local.workspace import open_workspace

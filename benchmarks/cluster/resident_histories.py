@@ -22,7 +22,7 @@ from choiceledger.ledger.state import LedgerState
 from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.operator.core import TICK_INTERVAL_MS
 from choiceledger.operator.queries.history_server import HistoryServer
-from choiceledger.protocol.messages import encode_message
+from choiceledger.protocol.wire import encode_message
 
 _JOB_SECONDS = 120
 _REVOCATION_INTERVAL_MS = 3600

@@ -29,7 +29,8 @@ from choiceledger.node.store.diary_store import StoredResident
 from choiceledger.node.store.store_file import Holdings
 from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.noise import compute_node_noise_scale
-from choiceledger.protocol.messages import RelayToNode, encode_message
+from choiceledger.protocol.messages import RelayToNode
+from choiceledger.protocol.wire import encode_message
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.simulation.local.launcher import publish_first_dictionary
 from choiceledger.simulation.presence import PresenceModel

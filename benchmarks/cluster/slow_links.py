@@ -25,7 +25,7 @@ import uvloop
 from choiceledger.base.runtime import run_periodically
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
-from choiceledger.protocol.messages import HEARTBEAT_INTERVAL_MS
+from choiceledger.protocol.presence import HEARTBEAT_INTERVAL_MS
 from choiceledger.simulation.local.link_profiles import LINK_PROFILES
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role

@@ -15,7 +15,7 @@ import psutil
 
 from choiceledger.base.runtime import run_process
 from choiceledger.ledger.entries import decode_entry
-from choiceledger.protocol.messages import NodeAnswer, NodeQuery
+from choiceledger.protocol.queries import NodeAnswer, NodeQuery
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.transport.identity import Role
 

@@ -22,7 +22,7 @@ from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries import planners, rounds, unmasking
 from choiceledger.operator.workers import masking
 from choiceledger.privacy import clipping, masks
-from choiceledger.protocol.messages import NodeAnswer, PartialSum
+from choiceledger.protocol.queries import NodeAnswer, PartialSum
 from choiceledger.relay import aggregation
 from choiceledger.relay.core import RelayCore
 from tests.deterministic.noise_checker import NoiseChecker

@@ -17,7 +17,8 @@ from choiceledger.operator.keys import EpochKey
 from choiceledger.operator.messages import MembershipChange, PeerMessage, ShareReply
 from choiceledger.operator.workers.messages import WorkerKind
 from choiceledger.privacy.masks import open_session_keys, sum_masks
-from choiceledger.protocol import messages as protocol
+from choiceledger.protocol.messages import OperatorToRelay, RelayToOperator
+from choiceledger.protocol.queries import QueryBatch
 from tests.deterministic import fixtures
 from tests.deterministic.cluster import ReplicaProcess
 from tests.deterministic.disk import DiskImage
@@ -34,7 +35,7 @@ _TRANSFER_LAG_ENTRY_COUNT = 15
 
 
 _decode_peer_message = msgspec.msgpack.Decoder(PeerMessage).decode
-_decode_relay_message = msgspec.msgpack.Decoder(protocol.RelayToOperator).decode
+_decode_relay_message = msgspec.msgpack.Decoder(RelayToOperator).decode
 
 
 @functools.lru_cache(256)
@@ -152,8 +153,8 @@ class OperatorProcess(ReplicaProcess):
                 is_right = wrong_count <= min(2, self.cluster.promises.flip_counts[self.name])
                 require(is_right, "P4: a mask share is not that of the sealed nodes")
 
-    def _send_to_relay(self, name: str, message: protocol.OperatorToRelay) -> None:
-        if isinstance(message, protocol.QueryBatch):
+    def _send_to_relay(self, name: str, message: OperatorToRelay) -> None:
+        if isinstance(message, QueryBatch):
             self.check_replica()
             self.cluster.promises.check_query_delivery(message.query.hash)
         self.cluster.send_message(self, self.cluster.relays[name], message)

@@ -18,7 +18,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.word_packing import WordFormat, sum_packed_words
-from choiceledger.protocol.messages import NodeAnswer
+from choiceledger.protocol.queries import NodeAnswer
 from tests.deterministic.consent_model import ConsentModel
 from tests.deterministic.fixtures import SIGNER_COUNT, get_secret, get_weights
 from tests.deterministic.job_checker import JobChecker

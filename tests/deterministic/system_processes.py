@@ -14,7 +14,8 @@ from choiceledger.ledger.residents.history_copies import decode_history_copy, en
 from choiceledger.node import core as node_core
 from choiceledger.node.scoring.padding import sum_vectors_with_checksum
 from choiceledger.node.scoring.scorer import Scorer, ScoringTask
-from choiceledger.protocol import messages as protocol
+from choiceledger.protocol.messages import NodeToRelay, OperatorToRelay, RelayToNode
+from choiceledger.protocol.queries import NodeAnswer
 from choiceledger.relay.core import RelayCore
 from choiceledger.tasks.registry import decode_task
 from tests.deterministic import fixtures
@@ -88,10 +89,10 @@ class RelayProcess(Process):
         if not self.is_linked(sender):
             return
         if isinstance(sender, OperatorProcess):
-            message = _get_decoder(protocol.OperatorToRelay)(frame)
+            message = _get_decoder(OperatorToRelay)(frame)
             self.core.receive_from_operator(sender.name, message)
         else:
-            self.core.receive_from_node(sender.name, _get_decoder(protocol.NodeToRelay)(frame))
+            self.core.receive_from_node(sender.name, _get_decoder(NodeToRelay)(frame))
 
     def _notify(self, operator: OperatorProcess, callback: Callable[[str], None]) -> None:
         self.scheduler.schedule(0, operator.handle_event, callback, self.name)
@@ -177,7 +178,7 @@ class NodeProcess(Process):
 
     def receive_frame(self, sender: Process, frame: bytes) -> None:
         if sender is self.relay:
-            self.core.receive(_get_decoder(protocol.RelayToNode)(frame), self.now_ms)
+            self.core.receive(_get_decoder(RelayToNode)(frame), self.now_ms)
 
     def _close_link(self, relay: RelayProcess) -> None:
         if relay.is_linked(self):
@@ -204,8 +205,8 @@ class NodeProcess(Process):
         self._contribution = None
         self.flush()
 
-    def _send_message(self, message: protocol.NodeToRelay) -> None:
-        if self._contribution and isinstance(message, protocol.NodeAnswer) and message.masked_words:
+    def _send_message(self, message: NodeToRelay) -> None:
+        if self._contribution and isinstance(message, NodeAnswer) and message.masked_words:
             self._system.promises.check_answer(message, self._contribution)
         if self.relay:
             self._system.send_message(self, self.relay, message)

@@ -8,7 +8,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.node.store.diary_store import StoredResident
-from choiceledger.protocol.messages import SyncReply, SyncRequest
+from choiceledger.protocol.sync import SyncReply, SyncRequest
 from tests.deterministic import fixtures
 from tests.deterministic.scheduler import InvariantError
 from tests.deterministic.test_scenarios import start_system, submit_job

@@ -11,7 +11,8 @@ import pytest
 from choiceledger.ledger import entries
 from choiceledger.ledger.faults import FaultKind
 from choiceledger.ledger.jobs.records import Job, JobState
-from choiceledger.protocol.messages import FaultNotice, NodeQuery
+from choiceledger.protocol.presence import FaultNotice
+from choiceledger.protocol.queries import NodeQuery
 from tests.deterministic import bit_flips
 from tests.deterministic.bit_flips import SITES, arm_flips
 from tests.deterministic.flip_run import run_flip

@@ -4,7 +4,7 @@ import pytest
 
 from choiceledger.ledger.entries import QueryAbandoned
 from choiceledger.ledger.jobs.records import JobState
-from choiceledger.protocol.messages import QUERY_VERSION
+from choiceledger.protocol.presence import QUERY_VERSION
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 

@@ -11,7 +11,7 @@ from choiceledger.ledger.jobs.records import JobState
 from choiceledger.node.presence import PresenceHistory, PresenceRecord
 from choiceledger.operator.http.documents.job_documents import create_status
 from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
-from choiceledger.protocol.messages import RelayStatus
+from choiceledger.protocol.presence import RelayStatus
 from choiceledger.queries.node_weights import WeightCalibration
 from tests.deterministic import fixtures
 from tests.deterministic.test_scenarios import start_system, wait_until_finished

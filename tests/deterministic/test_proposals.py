@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
 from choiceledger.node.store.diary_store import StoredResident
-from choiceledger.protocol.messages import PartialSum, SyncReply, SyncRequest
+from choiceledger.protocol.queries import PartialSum
+from choiceledger.protocol.sync import SyncReply, SyncRequest
 from choiceledger.queries.records import MAX_WORD_COUNT
 from choiceledger.transport.links import MAX_FRAME_BYTES
 from tests.deterministic import fixtures, promise_checker

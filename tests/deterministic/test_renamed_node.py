@@ -5,7 +5,7 @@ import pytest
 from pyroaring import BitMap
 
 from choiceledger.ledger import entries
-from choiceledger.protocol.messages import RelayStatus
+from choiceledger.protocol.presence import RelayStatus
 from tests.deterministic import fixtures
 from tests.deterministic.test_scenarios import start_system, wait_until_finished
 

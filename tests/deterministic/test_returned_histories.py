@@ -4,7 +4,8 @@ import pytest
 
 from choiceledger.ledger import entries
 from choiceledger.operator.queries import history_server
-from choiceledger.protocol.messages import HistoryPage, HistoryRequest, View
+from choiceledger.protocol.presence import View
+from choiceledger.protocol.sync import HistoryPage, HistoryRequest
 from tests.deterministic import fixtures
 from tests.deterministic.network import NetworkConditions
 from tests.deterministic.restore_run import create_backup

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.protocol.messages import NodeAnswer, NodeQuery
+from choiceledger.protocol.queries import NodeAnswer, NodeQuery
 from choiceledger.relay.core import TICK_INTERVAL_MS
 from tests.deterministic import fixtures
 from tests.deterministic.network import NetworkConditions

@@ -12,14 +12,8 @@ from choiceledger.ledger.jobs.records import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ShareReply
 from choiceledger.privacy.checksums import get_weights
-from choiceledger.protocol.messages import (
-    NodeAnswer,
-    NodeQuery,
-    PartialSum,
-    QueryBatch,
-    SyncReply,
-    SyncRequest,
-)
+from choiceledger.protocol.queries import NodeAnswer, NodeQuery, PartialSum, QueryBatch
+from choiceledger.protocol.sync import SyncReply, SyncRequest
 from tests.deterministic import fixtures
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import PowerLossError

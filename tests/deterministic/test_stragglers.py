@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from choiceledger.ledger import entries
-from choiceledger.protocol.messages import NodeQuery, QueryCutoff, QueryProgress
+from choiceledger.protocol.queries import NodeQuery, QueryCutoff, QueryProgress
 from choiceledger.relay.core import NODE_TIMEOUT_MS
 from tests.deterministic import fixtures
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished

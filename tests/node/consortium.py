@@ -18,16 +18,11 @@ from choiceledger.node import process
 from choiceledger.node.store import store_file
 from choiceledger.operator.local_ledger import create_checkpoint
 from choiceledger.operator.queries.node_sync import NodeSyncServer
-from choiceledger.protocol.messages import (
-    QUERY_VERSION,
-    CommittedQuery,
-    NodeQuery,
-    NodeToRelay,
-    RelayedSyncRequest,
-    SyncRequest,
-    View,
-    encode_message,
-)
+from choiceledger.protocol.messages import NodeToRelay
+from choiceledger.protocol.presence import QUERY_VERSION, View
+from choiceledger.protocol.queries import CommittedQuery, NodeQuery
+from choiceledger.protocol.sync import RelayedSyncRequest, SyncRequest
+from choiceledger.protocol.wire import encode_message
 from tests.deterministic import fixtures
 
 VIEW = View(1, b"view", (), QUERY_VERSION)

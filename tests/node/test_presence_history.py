@@ -7,7 +7,7 @@ from choiceledger.node.presence import (
     read_presence,
     write_presence,
 )
-from choiceledger.protocol.messages import PRESENCE_INTERVAL_MS, PresenceTally
+from choiceledger.protocol.presence import PRESENCE_INTERVAL_MS, PresenceTally
 from choiceledger.queries.node_weights import MAX_WEIGHT, WeightCalibration
 
 ROWS, ONLINE = np.arange(2), np.ones(2, bool)

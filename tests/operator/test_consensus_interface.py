@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from choiceledger.operator.consensus_interface import ConsensusInterface
+from choiceledger.operator.runtime.consensus_interface import ConsensusInterface
 
 
 def test_wait_for_entries_replies_once_after_a_later_entry_is_applied():

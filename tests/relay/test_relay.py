@@ -5,13 +5,30 @@ import pytest
 from choiceledger.consensus.entries import Member
 from choiceledger.ledger.cohorts import compute_session_checksum
 from choiceledger.privacy.checksums import append_checksum
-from choiceledger.protocol import messages as protocol
+from choiceledger.protocol.presence import (
+    QUERY_VERSION,
+    NodeHeartbeat,
+    OperatorList,
+    Ping,
+    RelayStatus,
+    View,
+)
+from choiceledger.protocol.queries import (
+    AnswerCounts,
+    CommittedQuery,
+    NodeAnswer,
+    NodeQuery,
+    PartialSum,
+    QueryBatch,
+    QueryCutoff,
+    QueryProgress,
+)
 from choiceledger.relay.core import NODE_TIMEOUT_MS, TICK_INTERVAL_MS, RelayCore
 
-VIEW = protocol.View(1, b"view", ("job",), protocol.QUERY_VERSION)
+VIEW = View(1, b"view", ("job",), QUERY_VERSION)
 SESSIONS = {"a": 3, "b": 4}
-BATCH = protocol.QueryBatch(
-    protocol.CommittedQuery(VIEW.view_id, 10, b"hash", b"", b""),
+BATCH = QueryBatch(
+    CommittedQuery(VIEW.view_id, 10, b"hash", b"", b""),
     "job",
     masked_word_count=5,
     timeout_ms=20_000,
@@ -26,10 +43,10 @@ def encode_word(value, *session_indices):
     return append_checksum(words).tobytes()
 
 
-ANSWER_A = protocol.NodeAnswer(b"hash", 3, b"\x30", encode_word(2**64 - 1, 3))
-ANSWER_B = protocol.NodeAnswer(b"hash", 4, b"\x0f\x80", encode_word(8, 4))
-SUM_OF_A = protocol.PartialSum(b"view", b"hash", b"\1\0", b"\x30\0\0", ANSWER_A.masked_words)
-SUM_OF_BOTH = protocol.PartialSum(b"view", b"hash", b"\1\1", b"\x30\x0f\x80", encode_word(7, 3, 4))
+ANSWER_A = NodeAnswer(b"hash", 3, b"\x30", encode_word(2**64 - 1, 3))
+ANSWER_B = NodeAnswer(b"hash", 4, b"\x0f\x80", encode_word(8, 4))
+SUM_OF_A = PartialSum(b"view", b"hash", b"\1\0", b"\x30\0\0", ANSWER_A.masked_words)
+SUM_OF_BOTH = PartialSum(b"view", b"hash", b"\1\1", b"\x30\x0f\x80", encode_word(7, 3, 4))
 
 
 class Relay:
@@ -53,11 +70,11 @@ class Relay:
 
     @property
     def sums(self):
-        return [each for each in self.to_leader if isinstance(each, protocol.PartialSum)]
+        return [each for each in self.to_leader if isinstance(each, PartialSum)]
 
     @property
     def status(self):
-        return [each for each in self.to_leader if isinstance(each, protocol.RelayStatus)][-1]
+        return [each for each in self.to_leader if isinstance(each, RelayStatus)][-1]
 
     def open_query(self, index):
         """Deliver the job's query with hash bytes([index]), and return the nodes that get it."""
@@ -79,7 +96,7 @@ class Relay:
             self.now_ms += TICK_INTERVAL_MS
             self.core.receive_from_operator("leader", VIEW)
             for name in live_nodes:
-                heartbeat = protocol.NodeHeartbeat(VIEW.view_id, SESSIONS[name], VIEW.query_version)
+                heartbeat = NodeHeartbeat(VIEW.view_id, SESSIONS[name], VIEW.query_version)
                 self.core.receive_from_node(name, heartbeat)
             self.core.tick(self.now_ms)
 
@@ -94,7 +111,7 @@ class Relay:
             self.core.receive_from_node("b", pings[0])
 
     def list_pings(self, name):
-        return [m for n, m in self.to_nodes if n == name and isinstance(m, protocol.Ping)]
+        return [m for n, m in self.to_nodes if n == name and isinstance(m, Ping)]
 
 
 @pytest.fixture
@@ -103,7 +120,7 @@ def relay():
 
 
 def test_each_node_gets_only_its_own_eligibility(relay):
-    queries = {n: m.eligibility for n, m in relay.to_nodes if isinstance(m, protocol.NodeQuery)}
+    queries = {n: m.eligibility for n, m in relay.to_nodes if isinstance(m, NodeQuery)}
     assert queries == {"a": b"\xf0", "b": b"\xff\x80"}
 
 
@@ -193,12 +210,12 @@ def test_disconnected_node_is_reported_with_its_silence(relay):
 
 
 def test_node_of_an_earlier_release_is_named_and_not_ready(relay):
-    relay.core.receive_from_node("b", protocol.NodeHeartbeat(VIEW.view_id, 4))
+    relay.core.receive_from_node("b", NodeHeartbeat(VIEW.view_id, 4))
     assert (relay.status.ready_nodes, relay.status.outdated_nodes) == ((("a", 3),), ("b",))
 
 
 def test_view_of_deposed_leader_is_ignored(relay):
-    relay.core.receive_from_operator("deposed", protocol.View(0, b"old", ()))
+    relay.core.receive_from_operator("deposed", View(0, b"old", ()))
     relay.core.receive_from_node("b", ANSWER_B)
     assert relay.sums == [SUM_OF_BOTH]
 
@@ -207,7 +224,7 @@ def test_only_the_leader_removes_operators(relay):
     leader, retired, added = (Member(name, "", "") for name in ("leader", "retired", "added"))
 
     def report_members(sender_name, *members):
-        relay.core.receive_from_operator(sender_name, protocol.OperatorList(members))
+        relay.core.receive_from_operator(sender_name, OperatorList(members))
         return set(relay.core.members)
 
     assert report_members("leader", leader, retired) == {leader, retired}
@@ -218,7 +235,7 @@ def test_only_the_leader_removes_operators(relay):
 
 
 def test_cutoff_reports_late_nodes_and_fixes_the_sum(relay):
-    cutoff = protocol.QueryCutoff(b"view", b"hash", 9)
+    cutoff = QueryCutoff(b"view", b"hash", 9)
     relay.core.receive_from_operator("leader", cutoff)
     relay.core.receive_from_node("b", ANSWER_B)
     relay.core.receive_from_operator("leader", cutoff)
@@ -231,10 +248,10 @@ def test_silence_is_judged_by_the_links_own_heartbeats(relay, interval_ms, expec
         relay.advance_time(interval_ms - TICK_INTERVAL_MS, ["a"])
         relay.advance_time(TICK_INTERVAL_MS, SESSIONS)
     relay.advance_time(1200, ["a"])
-    reports = [each for each in relay.to_leader if isinstance(each, protocol.QueryProgress)]
-    assert reports[-1].counts == protocol.AnswerCounts(1, 2, expected_count)
+    reports = [each for each in relay.to_leader if isinstance(each, QueryProgress)]
+    assert reports[-1].counts == AnswerCounts(1, 2, expected_count)
     relay.advance_time(TICK_INTERVAL_MS, SESSIONS)
-    relay.core.receive_from_operator("leader", protocol.QueryCutoff(b"view", b"hash", 0))
+    relay.core.receive_from_operator("leader", QueryCutoff(b"view", b"hash", 0))
     assert not relay.sums, "a node that has spoken again is awaited"
 
 
@@ -277,8 +294,8 @@ def test_short_link_is_silent_sooner_than_a_long_one(relay, round_trip_ms, expec
     relay.open_query(11)
     relay.answer_query(11, "a")
     relay.advance_time(800, ["a"])
-    reports = [each for each in relay.to_leader if isinstance(each, protocol.QueryProgress)]
-    assert reports[-1].counts == protocol.AnswerCounts(1, 2, expected_count)
+    reports = [each for each in relay.to_leader if isinstance(each, QueryProgress)]
+    assert reports[-1].counts == AnswerCounts(1, 2, expected_count)
 
 
 def test_query_without_late_nodes_reports_progress_only_once_the_rest_are_silent(relay):
@@ -289,5 +306,5 @@ def test_query_without_late_nodes_reports_progress_only_once_the_rest_are_silent
     relay.answer_query(11, "a")
     for live_nodes in (SESSIONS, ["a"], SESSIONS):
         relay.advance_time(1500, live_nodes)
-    reports = [each for each in relay.to_leader if isinstance(each, protocol.QueryProgress)]
+    reports = [each for each in relay.to_leader if isinstance(each, QueryProgress)]
     assert [msgspec.structs.astuple(each.counts) for each in reports] == [(1, 2, 0), (1, 2, 9)]

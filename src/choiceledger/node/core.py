@@ -30,24 +30,24 @@ from choiceledger.node.sync import AcceptedIndices, LedgerSync, Readiness, Signe
 from choiceledger.privacy.masked_vectors import CHECK_WORD_COUNT, is_intact, mask_checked_sum
 from choiceledger.privacy.masks import create_checked_mask
 from choiceledger.privacy.word_packing import pack_words
-from choiceledger.protocol.messages import (
+from choiceledger.protocol.messages import NodeToRelay, RelayToNode
+from choiceledger.protocol.presence import (
     HEARTBEAT_INTERVAL_MS,
     QUERY_VERSION,
-    CommittedQuery,
     FaultNotice,
     FaultReport,
-    HistoryPage,
+    NodeHeartbeat,
+    Ping,
+    View,
+)
+from choiceledger.protocol.queries import (
+    CommittedQuery,
     LateNotice,
     NodeAnswer,
-    NodeHeartbeat,
     NodeQuery,
-    NodeToRelay,
-    Ping,
-    RelayToNode,
-    SyncReply,
-    View,
     count_residents,
 )
+from choiceledger.protocol.sync import HistoryPage, SyncReply
 from choiceledger.queries.absence import REPLICATE_COUNT, Weighting
 from choiceledger.transport.silence import SilenceTimeout
 

@@ -14,7 +14,7 @@ from choiceledger.ledger.entries import HistoriesReturned
 from choiceledger.ledger.residents.consent import extend_column
 from choiceledger.ledger.residents.history_copies import HistoryCopy
 from choiceledger.ledger.residents.resident_histories import batch_histories
-from choiceledger.protocol.messages import HistoryPage, HistoryRequest
+from choiceledger.protocol.sync import HistoryPage, HistoryRequest
 
 # The leader holds a request until it has news, so only an urgent one is repeated soon.
 _RETRY_INTERVAL_MS, _URGENT_RETRY_INTERVAL_MS = 15_000, 3000

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.protocol.messages import PRESENCE_INTERVAL_MS, PresenceTally
+from choiceledger.protocol.presence import PRESENCE_INTERVAL_MS, PresenceTally
 from choiceledger.queries.absence import REPLICATE_COUNT, Weighting
 from choiceledger.queries.node_weights import MAX_ABSENCE_PERCENT, MAX_WEIGHT, WeightCalibration
 from choiceledger.transport.files import write_file_atomically

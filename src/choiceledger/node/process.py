@@ -46,13 +46,9 @@ from choiceledger.node.store.store_records import StoreRecords
 from choiceledger.node.store.versions import RetainedVersions, erase_retained_diaries, find_store
 from choiceledger.node.worker import ScoringWorker
 from choiceledger.privacy.noise import sample_checked_noise
-from choiceledger.protocol.messages import (
-    NodeQuery,
-    NodeToRelay,
-    RelayToNode,
-    create_decoder,
-    encode_message,
-)
+from choiceledger.protocol.messages import NodeToRelay, RelayToNode
+from choiceledger.protocol.queries import NodeQuery
+from choiceledger.protocol.wire import create_decoder, encode_message
 from choiceledger.tasks.registry import decode_task
 from choiceledger.tasks.resident_vectors import VectorSource, create_vector_source
 from choiceledger.transport.credentials import Credentials

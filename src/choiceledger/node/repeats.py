@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from choiceledger.ledger.entries import QueryOpened
 from choiceledger.node.scoring.scorer import ScoringTask
 from choiceledger.node.sync import Readiness
-from choiceledger.protocol.messages import NodeQuery
+from choiceledger.protocol.queries import NodeQuery
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 
 # A repeat includes the residents who were online for the first query, so that must be recent.

@@ -14,7 +14,7 @@ from choiceledger.ledger.residents.moves import UNDECLARED_INDEX, MoveOffer, Res
 from choiceledger.node.store.diary_store import StoredResident, StoreSnapshot
 from choiceledger.node.store.store_file import OMITTED, OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
-from choiceledger.protocol.messages import (
+from choiceledger.protocol.sync import (
     MAX_STATEMENT_BYTES,
     ROSTER_PAGE_SIZE,
     LookupResult,

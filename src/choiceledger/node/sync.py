@@ -25,7 +25,7 @@ from choiceledger.node.roster_plan import ON_OTHER_NODE, RosterPlan, RosterPlann
 from choiceledger.node.store.diary_store import StoreSnapshot
 from choiceledger.node.store.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.privacy.masks import MaskKey, create_session_keys
-from choiceledger.protocol.messages import (
+from choiceledger.protocol.sync import (
     ROSTER_PAGE_SIZE,
     NodeRecord,
     ResidentLookup,

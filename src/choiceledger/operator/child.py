@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from choiceledger.base.runtime import exit_with_parent, run_process
-from choiceledger.operator.channel import Channel
+from choiceledger.operator.runtime.channel import Channel
 from choiceledger.operator.source_digest import (
     DIGEST_VARIABLE,
     REPLACED_EXIT_CODE,

@@ -60,18 +60,10 @@ from choiceledger.operator.storage.snapshot_transfer import (
 )
 from choiceledger.operator.workers.client import WorkerLink
 from choiceledger.operator.workers.messages import PlanResult, WorkerKind, WorkerResult
-from choiceledger.protocol.messages import (
-    FaultReport,
-    HistoryRequest,
-    OperatorList,
-    OperatorToRelay,
-    PartialSum,
-    Ping,
-    QueryProgress,
-    RelayedSyncRequest,
-    RelayStatus,
-    RelayToOperator,
-)
+from choiceledger.protocol.messages import OperatorToRelay, RelayToOperator
+from choiceledger.protocol.presence import FaultReport, OperatorList, Ping, RelayStatus
+from choiceledger.protocol.queries import PartialSum, QueryProgress
+from choiceledger.protocol.sync import HistoryRequest, RelayedSyncRequest
 
 logger = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.jobs.archive import ArchivedJob
 from choiceledger.ledger.outcomes import Outcome
-from choiceledger.protocol.messages import WireMessage
+from choiceledger.protocol.wire import WireMessage
 
 
 class NodeSummary(msgspec.Struct, frozen=True, array_like=True):

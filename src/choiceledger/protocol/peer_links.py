@@ -7,7 +7,7 @@ from typing import NoReturn
 import msgspec
 
 from choiceledger.consensus.entries import Member
-from choiceledger.protocol.messages import encode_message
+from choiceledger.protocol.wire import encode_message
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link, LinkHandler, maintain_link

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from choiceledger.ledger.cohorts import hash_indices
 from choiceledger.privacy.masked_vectors import deduct_overflow, is_intact
 from choiceledger.privacy.word_packing import pack_words, sum_packed_words
-from choiceledger.protocol.messages import (
+from choiceledger.protocol.queries import (
     AnswerCounts,
     NodeAnswer,
     NodeQuery,

@@ -14,28 +14,23 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consensus.timing import RunningClock
 from choiceledger.ledger.faults import FaultKind
 from choiceledger.protocol.messages import (
+    NodeToRelay,
+    OperatorToRelay,
+    RelayToNode,
+    RelayToOperator,
+)
+from choiceledger.protocol.presence import (
     QUERY_VERSION,
     FaultNotice,
     FaultReport,
-    HistoryPage,
-    HistoryRequest,
-    LateNotice,
-    NodeAnswer,
     NodeHeartbeat,
-    NodeQuery,
-    NodeToRelay,
     OperatorList,
-    OperatorToRelay,
     Ping,
-    QueryBatch,
-    QueryCutoff,
     RelayStatus,
-    RelayToNode,
-    RelayToOperator,
-    SyncReply,
-    SyncRequest,
     View,
 )
+from choiceledger.protocol.queries import LateNotice, NodeAnswer, NodeQuery, QueryBatch, QueryCutoff
+from choiceledger.protocol.sync import HistoryPage, HistoryRequest, SyncReply, SyncRequest
 from choiceledger.relay.aggregation import Aggregation
 from choiceledger.relay.deadlines import Deadlines, NodeTimes
 from choiceledger.relay.link_timing import LinkTiming

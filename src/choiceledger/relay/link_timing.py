@@ -3,7 +3,7 @@
 import math
 from collections import deque
 
-from choiceledger.protocol.messages import HEARTBEAT_INTERVAL_MS
+from choiceledger.protocol.presence import HEARTBEAT_INTERVAL_MS
 
 _INTERVAL_COUNT = 32
 _MIN_INTERVAL_COUNT = 4

@@ -5,13 +5,10 @@ import logging
 from pathlib import Path
 
 from choiceledger.base.runtime import read_monotonic_ms, run_periodically
-from choiceledger.protocol.messages import (
-    MAX_STATEMENT_BYTES,
-    NodeToRelay,
-    OperatorToRelay,
-    create_decoder,
-)
+from choiceledger.protocol.messages import NodeToRelay, OperatorToRelay
 from choiceledger.protocol.peer_links import LinkTable, OperatorDialer
+from choiceledger.protocol.sync import MAX_STATEMENT_BYTES
+from choiceledger.protocol.wire import create_decoder
 from choiceledger.relay.core import TICK_INTERVAL_MS, RelayCore
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role

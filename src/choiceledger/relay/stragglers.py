@@ -8,7 +8,7 @@ could finish it. An answer within the timeout ends the exclusion, even if its qu
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from choiceledger.protocol.messages import NodeAnswer
+from choiceledger.protocol.queries import NodeAnswer
 
 
 class _Probe(NamedTuple):

@@ -4,7 +4,7 @@ Nodes repeat a request until it is answered. Forwarding every repeat would swamp
 when it is busiest, so requests wait here and only a window of them is outstanding at the leader.
 """
 
-from choiceledger.protocol.messages import RelayedSyncRequest, SyncRequest
+from choiceledger.protocol.sync import RelayedSyncRequest, SyncRequest
 
 # The window admits a whole relay's requests without statements, as after a change of leader.
 _WINDOW_BYTES = 32 * 1024

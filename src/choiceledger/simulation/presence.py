@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.node.presence import PresenceRecord
-from choiceledger.protocol.messages import PRESENCE_INTERVAL_MS
+from choiceledger.protocol.presence import PRESENCE_INTERVAL_MS
 from choiceledger.simulation.local.churn import MEAN_FROZEN_MS
 
 _PERIOD_SECONDS = 60.0

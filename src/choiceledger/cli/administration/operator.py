@@ -58,7 +58,7 @@ def run_operator_command(
     """
     from choiceledger.base.runtime import run_process
     from choiceledger.ledger.jobs.archive import DamagedArchiveError
-    from choiceledger.operator.process import run_operator
+    from choiceledger.operator.runtime.process import run_operator
 
     try:
         run_process(

@@ -8,11 +8,11 @@ import sys
 from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.jobs.archive import ArchiveError
 from choiceledger.ledger.outcomes import RejectedError
-from choiceledger.operator.channel import Channel
 from choiceledger.operator.http.messages import HttpSettings, RemoteCall
 from choiceledger.operator.http.server import serve_http
 from choiceledger.operator.http.service import HttpService
-from choiceledger.operator.tasks import run_until_first_exit
+from choiceledger.operator.runtime.channel import Channel
+from choiceledger.operator.runtime.coroutines import run_until_first_exit
 
 # Above the objects of the reads that wait for one barrier. The default of 700 costs 10% more CPU.
 _COLLECTION_THRESHOLD = 20_000

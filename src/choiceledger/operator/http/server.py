@@ -32,7 +32,7 @@ from choiceledger.operator.http.messages import HttpSettings
 from choiceledger.operator.http.monitor import MONITOR, PROBE_INTERVAL_SECONDS, Monitor
 from choiceledger.operator.http.routing import PUBLIC_ADDRESSES, Route
 from choiceledger.operator.http.service import HttpService
-from choiceledger.operator.tasks import run_until_first_exit
+from choiceledger.operator.runtime.coroutines import run_until_first_exit
 from choiceledger.transport.listener import DedicatedProcess, TlsListener
 
 _logger = logging.getLogger(__name__)

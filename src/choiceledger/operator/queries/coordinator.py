@@ -20,7 +20,7 @@ from choiceledger.privacy.accounting import (
     convert_epsilon_to_rho_units,
     convert_rho_units_to_epsilon,
 )
-from choiceledger.protocol.messages import PartialSum, QueryProgress
+from choiceledger.protocol.queries import PartialSum, QueryProgress
 
 logger = logging.getLogger(__name__)
 

@@ -7,7 +7,8 @@ from choiceledger.api.times import format_time
 from choiceledger.ledger import entries
 from choiceledger.ledger.faults import FaultHistory, FaultKind, describe_fault
 from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.protocol.messages import FaultNotice, FaultReport, OperatorToRelay
+from choiceledger.protocol.messages import OperatorToRelay
+from choiceledger.protocol.presence import FaultNotice, FaultReport
 
 logger = logging.getLogger(__name__)
 

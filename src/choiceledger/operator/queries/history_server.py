@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 from choiceledger.ledger.cohorts import decode_indices, encode_indices
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.protocol.messages import HistoryPage, HistoryRequest, OperatorToRelay
+from choiceledger.protocol.messages import OperatorToRelay
+from choiceledger.protocol.sync import HistoryPage, HistoryRequest
 
 # Work is counted in units of about 0.1 microseconds: per page, per resident, and per byte of
 # changes. One tick does _TICK_WORK, and at most one page more.

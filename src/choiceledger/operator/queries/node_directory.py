@@ -10,10 +10,10 @@ from numpy.typing import NDArray
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import NodeSummary
 from choiceledger.operator.queries.node_presence import NodePresence
-from choiceledger.protocol.messages import (
+from choiceledger.protocol.messages import OperatorToRelay
+from choiceledger.protocol.presence import (
     PRESENCE_INTERVAL_MS,
     QUERY_VERSION,
-    OperatorToRelay,
     PresenceTally,
     RelayStatus,
     View,

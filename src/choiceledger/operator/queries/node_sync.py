@@ -28,12 +28,12 @@ from choiceledger.ledger.verification import (
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.node_directory import NodeDirectory
 from choiceledger.operator.queries.rollbacks import RollbackDetector
-from choiceledger.protocol.messages import (
+from choiceledger.protocol.messages import OperatorToRelay
+from choiceledger.protocol.sync import (
     MAX_STATEMENT_BYTES,
     ROSTER_PAGE_SIZE,
     LookupResult,
     NodeRecord,
-    OperatorToRelay,
     RelayedSyncRequest,
     ResidentLookup,
     SyncReply,

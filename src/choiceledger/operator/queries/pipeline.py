@@ -28,7 +28,8 @@ from choiceledger.operator.queries.outages import OutageGate, Silences
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import SumCollection
 from choiceledger.operator.queries.unmasking import ShareCollection
-from choiceledger.protocol.messages import OperatorToRelay, PartialSum, QueryProgress
+from choiceledger.protocol.messages import OperatorToRelay
+from choiceledger.protocol.queries import PartialSum, QueryProgress
 from choiceledger.queries.node_weights import WeightCalibration, add_offline_imbalance
 from choiceledger.queries.records import NodeImbalance, QueryPlan
 

@@ -3,7 +3,7 @@
 from msgspec.structs import astuple
 
 from choiceledger.ledger.entries import QueryOpened
-from choiceledger.protocol.messages import AnswerCounts
+from choiceledger.protocol.queries import AnswerCounts
 
 
 class Quorum:

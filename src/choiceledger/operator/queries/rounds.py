@@ -31,11 +31,11 @@ from choiceledger.privacy.masked_vectors import (
 )
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.privacy.word_packing import WordFormat, choose_word_format, sum_packed_words
-from choiceledger.protocol.messages import (
+from choiceledger.protocol.messages import OperatorToRelay
+from choiceledger.protocol.queries import (
     AnswerCounts,
     CommittedQuery,
     NodeQuery,
-    OperatorToRelay,
     PartialSum,
     QueryBatch,
     QueryCutoff,

@@ -15,8 +15,8 @@ from choiceledger.consensus.membership import MembershipError
 from choiceledger.ledger.outcomes import ErrorCode, Outcome
 from choiceledger.operator.http.messages import HttpSettings, OperatorView, RemoteCall, RemoteReply
 from choiceledger.operator.messages import Command
-from choiceledger.operator.service import OperatorService
-from choiceledger.operator.supervisor import ChildSupervisor
+from choiceledger.operator.runtime.service import OperatorService
+from choiceledger.operator.runtime.supervisor import ChildSupervisor
 from choiceledger.transport.decoding import DECODE_ERRORS
 
 logger = logging.getLogger(__name__)

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
-from choiceledger.operator.channel import Channel
+from choiceledger.operator.runtime.channel import Channel
 from choiceledger.operator.source_digest import (
     DIGEST_VARIABLE,
     REPLACED_EXIT_CODE,

@@ -14,12 +14,13 @@ from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.core import OperatorCore, OperatorEnvironment
 from choiceledger.operator.http.messages import LedgerPosition
 from choiceledger.operator.messages import PeerMessage
+from choiceledger.operator.runtime.supervisor import ChildSupervisor
 from choiceledger.operator.storage.caches import CacheFiles
 from choiceledger.operator.storage.files import KeyFile
-from choiceledger.operator.supervisor import ChildSupervisor
 from choiceledger.operator.workers.messages import WorkerKind, WorkerResult
-from choiceledger.protocol.messages import RelayToOperator, create_decoder
+from choiceledger.protocol.messages import RelayToOperator
 from choiceledger.protocol.peer_links import LinkTable, OperatorDialer
+from choiceledger.protocol.wire import create_decoder
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link

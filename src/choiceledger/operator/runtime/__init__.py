@@ -1,0 +1,1 @@
+"""The processes and event loops around the operator's core."""
