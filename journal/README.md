@@ -138,6 +138,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [nodes-per-process](nodes-per-process.md) | Simulated nodes that share a process need a seventh of the memory |
 | [package-layout](package-layout.md) | The layout of the source, and a task stored as kind, version and bytes |
 | [where-the-time-goes](where-the-time-goes.md) | With 2,000 production nodes the main job takes 47 to 50 s, 8 times its limit, mostly for padding |
+| [standard-setting-comparison](standard-setting-comparison.md) | Both releases fit the main job alternately on the same 500 machines |
 
 ## Bugs
 

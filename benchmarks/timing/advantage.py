@@ -1,4 +1,4 @@
-"""Reports how well the durations from timing_leak.py distinguish each diary from the baseline.
+"""Reports how well the durations from leak.py distinguish each diary from the baseline.
 
     python -m benchmarks.timing.advantage TIMES.csv...
 

@@ -1,4 +1,4 @@
-"""The neighbouring diaries and the jobs of timing_leak.py.
+"""The neighbouring diaries and the jobs of leak.py.
 
 The node's calibration sample holds only the values 1 and 2. So the jobs also send the other
 residents' trips down slow paths, to use up the padding that would hide the target's.
@@ -135,6 +135,15 @@ _MODELS = {
         extra_term="asc + 720 * (zone == 0) * flag",
     ),
 }
+_SEARCH_MODELS = {
+    f"model_{index}": _format_model(
+        f"{_MIXED_PARAMETERS}, b_flag = {{}}",
+        "b_time * time_MODE",
+        "zone != 0 or flag == 1",
+        f"asc + b_flag * {term}",
+    )
+    for index, term in enumerate(("flag", "flag * time_b / 30"))
+}
 CASES = {
     "long_sum": Case("fit", {"model": _MODELS["long_sum"], "iterations": 1}, 4),
     "special_values": Case("fit", {"model": _MODELS["special_values"], "iterations": 1}, 10),
@@ -145,6 +154,7 @@ CASES = {
         "fit", {"model": _MODELS["extreme_start"], "iterations": 11, "proposer": "plain"}, 1
     ),
     "generic": Case("fit", {"model": _MODELS["generic"], "iterations": 12}, 1, epsilon=8.0),
+    "search": Case("search", {"models": _SEARCH_MODELS}, 1, epsilon=16.0),
     "tabulate": Case(
         "tabulate",
         {
