@@ -2,7 +2,8 @@
 
 import shutil
 
-from choiceledger.importer.operations import erase_diary, import_diaries
+from choiceledger.importer.erasure import erase_diary
+from choiceledger.importer.operations import import_diaries
 from choiceledger.node.store.diary_store import DiaryStore
 from choiceledger.node.store.residents import ResidentRow
 from choiceledger.node.store.store_file import HEADER_SIZE

@@ -7,8 +7,9 @@ import struct
 
 import pytest
 
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import AmbiguousTripsError, InputError
-from choiceledger.importer.operations import erase_diary, remove_batch
+from choiceledger.importer.operations import remove_batch
 from choiceledger.importer.readers.mapping import DiaryMapping
 from choiceledger.node.store.erasure import erase_in_place
 from choiceledger.node.store.exports import inspect_store

@@ -8,9 +8,10 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import AmbiguousTripsError, InputError
 from choiceledger.importer.merging import sorter
-from choiceledger.importer.operations import erase_diary, remove_batch
+from choiceledger.importer.operations import remove_batch
 from choiceledger.importer.readers.resident_files import read_residents
 from choiceledger.node.store.erasure import erase_in_place
 from choiceledger.node.store.exports import export_residents, format_records, inspect_store

@@ -10,9 +10,9 @@ import sys
 import pytest
 from nacl.signing import SigningKey
 
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging import sorter
-from choiceledger.importer.operations import erase_diary
 from choiceledger.importer.readers import table_files
 from choiceledger.node.store.diary_store import StoreWriter
 from choiceledger.node.store.residents import ResidentRow

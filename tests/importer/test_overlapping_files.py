@@ -10,8 +10,8 @@ import msgspec
 import pandas as pd
 import pytest
 
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.operations import erase_diary
 from choiceledger.node.store import diary_store as store
 from tests.cluster.harness import run_command
 from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host

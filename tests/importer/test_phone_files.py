@@ -15,9 +15,9 @@ from click.testing import CliRunner
 from choiceledger.cli.hosting.node import node_command
 from choiceledger.dictionary.files import read_dictionary
 from choiceledger.errors import ChoiceLedgerError
+from choiceledger.importer.diaries.context import ImportContext
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging import merger
-from choiceledger.importer.readers.diary_files import ImportContext
 from choiceledger.importer.settings import read_settings
 from choiceledger.importer.skims.skim_codes import create_cost_skim, create_time_skim
 from choiceledger.importer.tables import read_table

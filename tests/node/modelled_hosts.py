@@ -7,8 +7,8 @@ import shutil
 
 import msgspec
 
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.operations import erase_diary
 from choiceledger.importer.readers.resident_files import read_residents
 from choiceledger.node.store.exports import export_residents, format_records
 from choiceledger.node.store.residents import ResidentRow

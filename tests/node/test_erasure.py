@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from choiceledger.importer.operations import erase_diary
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.node.store import erasure
 from choiceledger.node.store.diary_store import StoreError, StoreWriter
 from choiceledger.node.store.exports import inspect_store

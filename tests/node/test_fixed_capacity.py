@@ -13,7 +13,7 @@ import pytest
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
-from choiceledger.importer.operations import erase_diary
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.node import process
 from choiceledger.node.scoring.capacity import (

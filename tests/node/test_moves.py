@@ -5,8 +5,8 @@ import shutil
 import msgspec
 import pytest
 
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.operations import erase_diary
 from choiceledger.importer.readers.resident_files import read_residents
 from choiceledger.importer.roster.recovery import ImportHistoryGuard
 from choiceledger.ledger import entries

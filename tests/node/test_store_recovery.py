@@ -11,8 +11,8 @@ import time
 import msgspec
 import pytest
 
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import AmbiguousTripsError, InputError
-from choiceledger.importer.operations import erase_diary
 from choiceledger.node.scoring.capacity import (
     FixedCapacity,
     load_fixed_capacity,

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from choiceledger.estimation.task import FitTask
-from choiceledger.importer.operations import erase_diary
+from choiceledger.importer.erasure import erase_diary
 from choiceledger.ledger import entries
 from choiceledger.node.store import versions
 from choiceledger.node.store.store_file import HEADER_SIZE, StoreFile

@@ -1,17 +1,16 @@
-"""Changes a node's store: imports diaries and residents, removes batches, and erases diaries."""
+"""Changes a node's store: imports diaries and residents, and removes batches."""
 
-import errno
 import itertools
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.records import Dictionary
+from choiceledger.importer.diaries.context import ERASED_ROW
 from choiceledger.importer.errors import InputError, InputProblems
 from choiceledger.importer.merging.batches import (
     check_batch_name,
@@ -20,33 +19,25 @@ from choiceledger.importer.merging.batches import (
     find_batch_of_file,
 )
 from choiceledger.importer.merging.merger import TripMerger
-from choiceledger.importer.readers.diary_files import ERASED_ROW
 from choiceledger.importer.readers.mapping import DiaryMapping
 from choiceledger.importer.roster.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.importer.roster.holdings import Declaration
 from choiceledger.importer.roster.recovery import ImportHistoryGuard
 from choiceledger.importer.settings import create_settings
+from choiceledger.importer.store_writing import list_erased_rows, write_store
 from choiceledger.importer.validation.plausibility import check_plausibility
 from choiceledger.node.scoring.capacity import (
-    FixedCapacity,
     check_diary_lengths,
     load_fixed_capacity,
 )
 from choiceledger.node.store.diary_store import (
     DiaryStore,
     StoredBatch,
-    StoredResident,
     StoreSnapshot,
-    StoreWriter,
 )
-from choiceledger.node.store.erasure import IncompleteErasureError, erase_in_place, erase_link
-from choiceledger.node.store.exports import find_resident_row
 from choiceledger.node.store.residents import ResidentRow
-from choiceledger.node.store.store_file import OUTDATED_STORE_REMEDY, Holdings, descends_from
+from choiceledger.node.store.store_file import OUTDATED_STORE_REMEDY
 from choiceledger.node.store.store_records import StoreRecords
-from choiceledger.node.store.versions import erase_retained_diaries
-
-_FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
 
 
 class ImportSummary(msgspec.Struct, frozen=True):
@@ -157,7 +148,7 @@ def import_diaries(
 
         if not replace_trips:
             is_compared = bool(paths) and (settings.mapping.global_trip_ids or not batch_names)
-            merger.add_snapshot(previous, _list_erased_rows(merged), batch_names, is_compared)
+            merger.add_snapshot(previous, list_erased_rows(merged), batch_names, is_compared)
         is_copy = bool(batch_names) and not settings.mapping.global_trip_ids
         is_copy = is_copy and _check_known_files(paths, batch_name, merger.batches)
         problems = InputProblems()
@@ -174,7 +165,7 @@ def import_diaries(
         declaration = Declaration(
             residents, enrolled_keys, replace_trips, allow_empty_diaries, batch_name is not None
         )
-        trip_counts, holdings = _write_store(writer, merger, merged, declaration, trip_capacity)
+        trip_counts, holdings = write_store(writer, merger, merged, declaration, trip_capacity)
         check_diary_lengths([resident.resident_id for resident in merged], trip_counts)
         trip_count = int(trip_counts.sum())
         # Only the saved output of `node residents` has keys.
@@ -273,9 +264,9 @@ def remove_batch(directory: Path, name: str) -> tuple[int, int]:
         guard = ImportHistoryGuard(directory, previous)
         if guard.is_outdated:
             raise InputError(f"the diary store is outdated; {OUTDATED_STORE_REMEDY}")
-        merger.add_snapshot(previous, _list_erased_rows(previous.residents), [name])
+        merger.add_snapshot(previous, list_erased_rows(previous.residents), [name])
         capacity = load_fixed_capacity(directory)
-        trip_counts, _ = _write_store(writer, merger, previous.residents, Declaration(), capacity)
+        trip_counts, _ = write_store(writer, merger, previous.residents, Declaration(), capacity)
         check_diary_lengths([each.resident_id for each in previous.residents], trip_counts)
     guard.save_import(writer.import_counter, [], keeps_trips=True, is_batched=True)
     assert merger.stored
@@ -297,115 +288,4 @@ def _has_no_stored_trips(store: StoreSnapshot, rows: Sequence[ResidentRow]) -> b
     return bool(listed_ids) and listed_ids.isdisjoint(
         store.residents[row].resident_id
         for row in np.flatnonzero(np.diff(store.diaries.offsets)).tolist()
-    )
-
-
-def erase_diary(directory: Path, resident_id: str) -> int:
-    """Rewrite the store without the resident's trips, and return their number.
-
-    The resident's row stays, marked as erased, so that later imports leave the diary out.
-    """
-    store = DiaryStore(directory)
-    # Checked before the writer creates a store in what may be a mistyped directory.
-    row = find_resident_row(store.load_snapshot(), resident_id)
-    records = StoreRecords(directory)
-    try:
-        trip_count = _delete_diary(store, row)
-        erase_retained_diaries(directory, {resident_id}, timeout_seconds=60)
-    except OSError as error:
-        if error.errno not in _FULL_DISK_ERRORS:
-            raise
-        # On a copy-on-write disk an overwrite needs a free block, but an empty file does not.
-        state = (
-            "no later query uses the diary, but it is not yet deleted"
-            if records.save_erasures([resident_id])
-            else "queries may still use the diary, unless you stop the node"
-        )
-        raise IncompleteErasureError(
-            f"the disk of {directory} is full: {state}; free some space and repeat this command"
-        ) from error
-    snapshot = store.load_snapshot()
-    records.save_erasures([resident_id])
-    history = records.read_history()
-    if history.import_counter and descends_from(snapshot.lineage, history.import_counter):
-        records.save_history(
-            msgspec.structs.replace(history, import_counter=snapshot.import_counter)
-        )
-    return trip_count
-
-
-def _delete_diary(store: DiaryStore, row: int) -> int:
-    try:
-        return _rewrite_without_diary(store, row)
-    except OSError as error:
-        if error.errno not in _FULL_DISK_ERRORS:
-            raise
-        return erase_in_place(store, row)
-
-
-def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
-    with (
-        store.open_writer() as writer,
-        TripMerger(create_settings(None), store.path.parent) as merger,
-    ):
-        residents = list(writer.previous.residents)
-        residents[row] = msgspec.structs.replace(residents[row], is_erased=True)
-        merger.add_snapshot(writer.previous, [row])
-        erase_link(store, residents[row].resident_id)
-        trip_counts, _ = _write_store(writer, merger, residents, Declaration())
-        return writer.previous.diaries.trip_count - int(trip_counts.sum())
-
-
-def _list_erased_rows(residents: Sequence[StoredResident]) -> list[int]:
-    return [row for row, resident in enumerate(residents) if resident.is_erased]
-
-
-def _write_store(
-    writer: StoreWriter,
-    merger: TripMerger,
-    residents: Sequence[StoredResident],
-    declaration: Declaration,
-    trip_capacity: FixedCapacity | None = None,
-) -> tuple[NDArray[np.int64], Holdings]:
-    """Return each resident's number of trips, and the store's holdings."""
-    trip_counts = np.zeros(len(residents), np.int64)
-    for group, superseded in merger.merge_groups():
-        writer.write_row_group(len(group), group.columns.values())
-        if len(superseded):
-            writer.write_superseded_rows(superseded.resident_rows, superseded.columns.values())
-        trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
-    if trip_capacity:
-        trip_capacity.check_diaries(np.cumulative_sum(trip_counts, include_initial=True))
-    holdings = declaration.update_holdings(
-        writer.previous, residents, trip_counts.tolist(), writer.import_counter
-    )
-    writer.write_manifest(
-        residents,
-        trip_counts.tolist(),
-        merger.describe_columns(),
-        merger.list_ambiguous_id_parts(),
-        not declaration.replace_trips
-        and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
-        merger.batches,
-        merger.get_utc_offsets(),
-        holdings,
-    )
-    return trip_counts, holdings
-
-
-def _keeps_diaries(
-    writer: StoreWriter,
-    merger: TripMerger,
-    residents: Sequence[StoredResident],
-    trip_counts: Sequence[int],
-) -> bool:
-    """Return whether the previous store's residents are unchanged or erased."""
-    report, stored = merger.report, merger.stored
-    rows = zip(residents, trip_counts, np.diff(writer.previous.diaries.offsets), strict=False)
-    return not (
-        report.corrected_trip_count
-        or report.removed_trip_count
-        or report.has_recoded_values
-        or (stored and (stored.updated_trip_count or stored.has_discarded_batches))
-        or any(count != previous and not each.is_erased for each, count, previous in rows)
     )

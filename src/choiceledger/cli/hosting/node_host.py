@@ -331,7 +331,7 @@ def residents_command(directory: Path, as_json: bool) -> None:
 @json_option
 def erase_command(directory: Path, resident_id: str, as_json: bool) -> None:
     """Delete one resident's diary, and keep it out of later imports."""
-    from choiceledger.importer.operations import erase_diary
+    from choiceledger.importer.erasure import erase_diary
 
     trip_count = erase_diary(directory, resident_id)
     print_result(

@@ -36,7 +36,7 @@ class IdentifierChecker:
     """Sees the rows that share one scope of identifiers.
 
     Attributes:
-        case_variant_ids: as in DiaryFile, for all files.
+        case_variant_ids: as in TripIdEncoder, for all files.
         is_batch: whether the host has named the scope, so that equal rows in it are repeats.
         has_global_ids: whether the mapping file declares that an identifier names one trip.
     """

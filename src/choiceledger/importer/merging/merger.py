@@ -18,6 +18,12 @@ import numpy as np
 from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.constraints import match_codes
 from choiceledger.dictionary.naming import compute_column_key
+from choiceledger.importer.diaries.context import ImportContext
+from choiceledger.importer.diaries.diary_files import DiaryFile
+from choiceledger.importer.diaries.long_format import LongDiaryFile
+from choiceledger.importer.diaries.phone_files import PhoneDiaryFile
+from choiceledger.importer.diaries.resident_attributes import AttributeTable
+from choiceledger.importer.diaries.wide_format import WideDiaryFile
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging.batches import (
     compute_batch_key,
@@ -39,13 +45,8 @@ from choiceledger.importer.merging.sources import (
 from choiceledger.importer.merging.stored_trips import STORE_NAME, StoredTrips
 from choiceledger.importer.merging.trip_dates import TripDates, find_varying_rows
 from choiceledger.importer.merging.unidentified_trips import ValueMerger
-from choiceledger.importer.readers.diary_files import DiaryFile, ImportContext
-from choiceledger.importer.readers.long_format import LongDiaryFile
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN
-from choiceledger.importer.readers.phone_files import PhoneDiaryFile
-from choiceledger.importer.readers.resident_attributes import AttributeTable
 from choiceledger.importer.readers.values import ColumnEncoder
-from choiceledger.importer.readers.wide_format import WideDiaryFile
 from choiceledger.importer.settings import ImportSettings
 from choiceledger.importer.validation.inspection import FileInspector
 from choiceledger.importer.validation.profiles import FileProfile
@@ -167,29 +168,32 @@ class TripMerger:
         with file.problems.collect_error("the rows"):
             if file.table.column_names:
                 self._add_trips(source_index, file, map(inspector.inspect_block, blocks))
-            file.check_incomplete_trips(self.file_trip_counts.get(source_index, 0))
+            file.skipped.check_incomplete_trips(self.file_trip_counts.get(source_index, 0))
             profile = inspector.create_profile()
             if choices := profile.columns.get(CHOICE_COLUMN):
-                file.check_incomplete_modes(choices.label_counts)
+                file.skipped.check_incomplete_modes(choices.label_counts)
             check_profile(profile)
         file.problems.raise_errors()
         self._add_skipped_trips(source_index, file)
-        source.has_unique_ids = not file.has_reusable_ids
-        source.has_timed_ids, source.has_verbatim_ids = file.has_timed_ids, file.has_verbatim_ids
+        source.has_unique_ids = not file.trip_ids.is_reusable
+        source.has_timed_ids, source.has_verbatim_ids = (
+            file.trip_ids.is_timed,
+            file.trip_ids.is_verbatim,
+        )
         if self.stored and self.stored.hashes:
-            self.stored.former_trip_ids += file.former_trip_ids
+            self.stored.former_trip_ids += file.trip_ids.former_ids
         if has_earlier_rows:
-            self._case_variant_ids += file.case_variant_ids
+            self._case_variant_ids += file.trip_ids.case_variant_ids
         if file.table.column_names:
             self._latest_file = file
         if (
             source_index in self.file_trip_counts
-            or file.erased_trip_count
-            or (file.withdrawn_blocks and self._settings.mapping.global_trip_ids)
+            or file.skipped.erased_count
+            or (file.skipped.withdrawn_blocks and self._settings.mapping.global_trip_ids)
         ):
             self.supplied_batch_keys.add(compute_batch_key(source.batch_name))
-        self.erased_trip_count += file.erased_trip_count
-        self.skipped_counts += file.skipped_counts
+        self.erased_trip_count += file.skipped.erased_count
+        self.skipped_counts += file.skipped.counts
         return profile
 
     def list_ambiguous_id_parts(self) -> list[tuple[str, ...]]:
@@ -289,13 +293,13 @@ class TripMerger:
         meaning = Meaning.APPEND if mapping.append else Meaning.UNDECLARED
         if mapping.merge or mapping.is_verified(compute_column_key(path.name)):
             meaning = Meaning.MERGE
-        if meaning is Meaning.APPEND and file.trip_id_keys:
+        if meaning is Meaning.APPEND and file.trip_ids.keys:
             raise InputError(
                 f"{path} has trip identifiers, which decide whether a row is a new trip, so append "
                 "does not apply; if each file numbers its trips anew, import it with --batch NAME, "
                 "or set batch_per_file = true in the mapping file"
             )
-        if mapping.global_trip_ids and file.table.column_names and not file.trip_id_keys:
+        if mapping.global_trip_ids and file.table.column_names and not file.trip_ids.keys:
             raise InputError(f"the mapping file sets global_trip_ids, but {path} has no trip_id")
         keys = [compute_batch_key(batch.name) for batch in self.batches]
         if (key := compute_batch_key(batch_name)) not in keys:
@@ -327,10 +331,12 @@ class TripMerger:
 
     def _add_skipped_trips(self, source_index: int, file: DiaryFile) -> None:
         # Only a withdrawal outranks a usable row of its own file, so only it keeps its number.
-        blocks = [replace(each, row_numbers=-each.row_numbers) for each in file.skipped_blocks]
-        self._pending_blocks += [(each, source_index) for each in blocks + file.withdrawn_blocks]
+        blocks = [replace(each, row_numbers=-each.row_numbers) for each in file.skipped.blocks]
+        self._pending_blocks += [
+            (each, source_index) for each in blocks + file.skipped.withdrawn_blocks
+        ]
         # Without identifiers, a first file's skipped rows matter only if another file follows.
-        if self.row_count and (file.trip_id_keys or source_index):
+        if self.row_count and (file.trip_ids.keys or source_index):
             for block, index in self._pending_blocks:
                 if (TRIP_ID_COLUMN in block.columns) == (TRIP_ID_COLUMN in self._column_names):
                     block.columns[BATCH_COLUMN] = np.full(len(block), ~index, np.float64)
@@ -383,7 +389,7 @@ class TripMerger:
             key: [
                 index
                 for index, label in enumerate(encoder.describe_column(key).labels)
-                if file.is_missing_label(key, label)
+                if file.columns.is_missing_label(key, label)
             ]
             for key, encoder in encoders.items()
             if file and key != CHOICE_COLUMN

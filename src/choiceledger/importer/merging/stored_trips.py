@@ -9,9 +9,9 @@ from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.naming import format_label
 from choiceledger.dictionary.records import ColumnDefinition
+from choiceledger.importer.diaries.resident_attributes import AttributeTable
 from choiceledger.importer.merging.batches import compute_batch_key
 from choiceledger.importer.merging.sorter import TripBlock
-from choiceledger.importer.readers.resident_attributes import AttributeTable
 from choiceledger.importer.readers.values import ColumnEncoder
 from choiceledger.importer.settings import holds_text
 from choiceledger.node.store.diary_store import (
@@ -34,7 +34,7 @@ class StoredTrips:
         row_count: with superseded rows.
         discarded_trip_count: the trips of the batches that do not remain.
         hashes: the identifiers that are not serial numbers, if collects_hashes.
-        former_trip_ids: as in DiaryFile. Add to them before read_blocks.
+        former_trip_ids: TripIdEncoder's former_ids. Add to them before read_blocks.
         updated_trip_count: the trips that got new attributes; set by read_blocks.
     """
 

@@ -12,8 +12,9 @@ import msgspec
 from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.naming import compute_column_key, normalize_column_name
 from choiceledger.importer.errors import InputError, InputProblems
+from choiceledger.importer.readers.cells import MISSING_TEXTS, format_location
 from choiceledger.importer.readers.identifiers import parse_identifier
-from choiceledger.importer.readers.table_files import MISSING_TEXTS, TableFile, format_location
+from choiceledger.importer.readers.table_files import TableFile
 from choiceledger.importer.readers.values import ValueParser, parse_time
 from choiceledger.ledger.entries import Rule
 from choiceledger.node.store.residents import FORMULA_PREFIXES, MAX_TIME_SECONDS, ResidentRow

@@ -8,7 +8,7 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 
-from choiceledger.importer.readers.table_files import Cells
+from choiceledger.importer.readers.cells import Cells
 from choiceledger.importer.readers.values import ValueParser
 from choiceledger.model.structure import normalize_label
 

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.readers.table_files import MISSING_TEXTS, Cells
+from choiceledger.importer.readers.cells import MISSING_TEXTS, Cells
 from choiceledger.model.data.diaries import BOOLEAN_LABELS
 from choiceledger.node.store.diary_store import ColumnKind, StoredColumn
 

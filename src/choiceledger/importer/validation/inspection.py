@@ -11,12 +11,12 @@ from choiceledger.dictionary.constraints import find_valid_values, match_codes
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import ColumnDefinition
+from choiceledger.importer.diaries.diary_files import DiaryFile
+from choiceledger.importer.diaries.modes import ModeColumns
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging.sorter import TripBlock
-from choiceledger.importer.readers.diary_files import DiaryFile
+from choiceledger.importer.readers.cells import format_location
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN
-from choiceledger.importer.readers.modes import ModeColumns
-from choiceledger.importer.readers.table_files import format_location
 from choiceledger.importer.validation.profiles import (
     CANDIDATE_CODES,
     MAX_CATEGORY_SIZE,
@@ -110,7 +110,7 @@ class FileInspector:
             names,
             profiles,
             mode_labels,
-            file.skipped_counts,
+            file.skipped.counts,
         )
 
     def _match_resident_values(

@@ -14,7 +14,7 @@ import numpy as np
 from choiceledger.dictionary.naming import find_availability_keys, find_column_mode, format_label
 from choiceledger.dictionary.violations import MIN_MEDIAN_VALUE_COUNT
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.readers.table_files import format_location
+from choiceledger.importer.readers.cells import format_location
 from choiceledger.importer.validation.profiles import BIN_RATIO, ColumnProfile, FileProfile
 
 # A code is this many times as large as any other value of its sign, or it is a spike: at least

@@ -10,17 +10,15 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.dictionary.records import ColumnDefinition
+from choiceledger.importer.diaries.context import ERASED_ROW, ImportContext
+from choiceledger.importer.diaries.diary_files import DiaryFile
+from choiceledger.importer.diaries.modes import ModeResolver
+from choiceledger.importer.diaries.skipped_trips import UNKNOWN_MODE_CAUSE
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging.sorter import ResidentSorter, TripBlock
-from choiceledger.importer.readers.diary_files import (
-    ERASED_ROW,
-    UNKNOWN_MODE_CAUSE,
-    DiaryFile,
-    ImportContext,
-)
+from choiceledger.importer.readers.cells import format_location
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN, LongFormat
-from choiceledger.importer.readers.modes import ModeResolver
-from choiceledger.importer.readers.table_files import Batch, format_location
+from choiceledger.importer.readers.table_files import Batch
 from choiceledger.importer.readers.values import ColumnEncoder
 from choiceledger.node.store.diary_store import TRIP_ID_COLUMN, TRIP_TIME_COLUMN
 
@@ -38,7 +36,7 @@ class LongDiaryFile(DiaryFile):
         super().__init__(
             path, context, filter(None, (layout.mode, layout.chosen, layout.available))
         )
-        if self.table.column_names and not self.trip_id_keys:
+        if self.table.column_names and not self.trip_ids.keys:
             raise InputError(
                 f'{path} has no column trip_id; name it with trip_id = "COLUMN" in the mapping file'
             )
@@ -52,7 +50,7 @@ class LongDiaryFile(DiaryFile):
         self._ownerless_rows: dict[int, dict[float, int]] = collections.defaultdict(dict)
         # By trip identifier, the trips that may own such a row. A chosen row has its own trip.
         self._owner_counts = collections.Counter[float]()
-        trip_source_keys = self.find_keys(layout.trip_columns)
+        trip_source_keys = self.table.find_keys(layout.trip_columns)
         attribute_names = {
             key: self.column_names.pop(key)
             for key, source_key in self.source_keys.items()
@@ -83,7 +81,7 @@ class LongDiaryFile(DiaryFile):
         if not definitions:
             return None
         units = {definition.unit for definition in definitions}
-        if len(units) > 1 and self.source_keys.get(key) in self._time_forms:
+        if len(units) > 1 and self.source_keys.get(key) in self.columns.time_forms:
             raise InputError(f"[times] cannot convert {key}, whose modes have different units")
         return msgspec.structs.replace(
             definitions[0],
@@ -120,15 +118,15 @@ class LongDiaryFile(DiaryFile):
             self._find_mode_index
         )
         is_chosen = self._parse_flags(batch, self._layout.chosen) == 1
-        is_ownerless = source_key not in self.trip_id_keys
+        is_ownerless = source_key not in self.trip_ids.keys
         if is_ownerless:
-            for key in self.trip_id_keys:
+            for key in self.trip_ids.keys:
                 is_missing = batch.get_cells(key).find_missing_cells()
                 name, problem = self.table.column_names[source_key], "both identifiers are missing"
                 self._check_rows(batch.row_numbers[is_missing], name, problem)
                 batch, is_chosen = batch.select_rows(~is_missing), is_chosen[~is_missing]
                 mode_indices = mode_indices[~is_missing]
-            owners = self.encode_trip_ids(batch, np.full(len(mode_indices), ERASED_ROW))[
+            owners = self.trip_ids.encode_ids(batch, np.full(len(mode_indices), ERASED_ROW))[
                 TRIP_ID_COLUMN
             ]
             self._owner_counts.update(owners[is_chosen].tolist())
@@ -173,7 +171,7 @@ class LongDiaryFile(DiaryFile):
     def _encode_batch(self, batch: Batch, resident_rows: NDArray[np.int64]) -> TripBlock:
         is_chosen = np.nan_to_num(self._parse_flags(batch, self._layout.chosen))
         is_included = resident_rows != ERASED_ROW
-        self.erased_trip_count += int(is_chosen[~is_included].sum())
+        self.skipped.erased_count += int(is_chosen[~is_included].sum())
         batch, is_chosen = batch.select_rows(is_included), is_chosen[is_included]
         is_available = np.ones_like(is_chosen)
         if self._layout.available:
@@ -185,7 +183,7 @@ class LongDiaryFile(DiaryFile):
             )
         mode_cells = batch.get_cells(compute_column_key(self._layout.mode))
         mode_indices = mode_cells.parse_numbers(self._find_mode_index)
-        columns = self.encode_trip_ids(batch, resident_rows[is_included])
+        columns = self.trip_ids.encode_ids(batch, resident_rows[is_included])
         # The sorter needs the same columns in every block, so the first one decides.
         if self._has_trip_times is None and len(is_chosen):
             self._has_trip_times = TRIP_TIME_COLUMN in columns
@@ -197,7 +195,7 @@ class LongDiaryFile(DiaryFile):
             _IS_AVAILABLE: is_available,
         }
         for key in self.source_keys:
-            columns[key] = self.encode_column(batch, key, self._encoders[key])
+            columns[key] = self.columns.encode_column(batch, key, self._encoders[key])
         return TripBlock(resident_rows[is_included], batch.row_numbers, columns)
 
     def _parse_flags(self, batch: Batch, name: str) -> NDArray[np.float64]:
@@ -301,12 +299,12 @@ class LongDiaryFile(DiaryFile):
         is_required = (columns[_IS_AVAILABLE] == 1) & (columns[_MODE_INDEX] >= 0)
         missing_cells = {
             key: find_trips(np.isnan(columns[key]) & is_required)
-            for key in filter(self.requires_value, self.source_keys)
+            for key in filter(self.columns.requires_value, self.source_keys)
         }
         is_complete = self.skip_incomplete_trips(trips, missing_cells)
         for index, mode in enumerate(self._modes if not is_complete.all() else ()):
             is_chosen = find_trips((columns[_IS_CHOSEN] == 1) & (columns[_MODE_INDEX] == index))
-            self.incomplete_mode_counts[mode] += int((is_chosen & ~is_complete).sum())
+            self.skipped.incomplete_mode_counts[mode] += int((is_chosen & ~is_complete).sum())
         for name, is_missing, problem in (
             (self._layout.chosen, ~find_trips(columns[_IS_CHOSEN] == 1), _ONE_CHOICE_RULE),
             (self._layout.available, find_trips(np.isnan(columns[_IS_AVAILABLE])), _MISSING_VALUE),
@@ -317,7 +315,7 @@ class LongDiaryFile(DiaryFile):
                 self.skip_trips(trips, is_missing & is_complete, f"missing {name}", example)
                 if problem == _ONE_CHOICE_RULE:
                     fragments = self._list_fragments(group, trip_indices, trips)
-                    self.skipped_blocks[-1] = fragments.select_rows(is_missing & is_complete)
+                    self.skipped.blocks[-1] = fragments.select_rows(is_missing & is_complete)
             is_complete &= ~is_missing
         for mode_index, resident_rows in self._unidentified_rows.items():
             # Such a row may belong to any trip of its resident that lacks its mode.

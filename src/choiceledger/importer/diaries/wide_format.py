@@ -11,17 +11,15 @@ from choiceledger.dictionary.naming import (
     format_label,
     format_mode_key,
 )
+from choiceledger.importer.diaries.context import ERASED_ROW, ImportContext
+from choiceledger.importer.diaries.diary_files import DiaryFile
+from choiceledger.importer.diaries.modes import ModeColumns, ModeResolver
+from choiceledger.importer.diaries.skipped_trips import UNKNOWN_MODE_CAUSE
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging.sorter import TripBlock
-from choiceledger.importer.readers.diary_files import (
-    ERASED_ROW,
-    UNKNOWN_MODE_CAUSE,
-    DiaryFile,
-    ImportContext,
-)
+from choiceledger.importer.readers.cells import Cells
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN
-from choiceledger.importer.readers.modes import ModeColumns, ModeResolver
-from choiceledger.importer.readers.table_files import Batch, Cells
+from choiceledger.importer.readers.table_files import Batch
 
 _MAX_CAUSE_COUNT = 10
 
@@ -49,33 +47,35 @@ class WideDiaryFile(DiaryFile):
         """Yield each block with the rows of the file that it holds."""
         for batch, resident_rows in self.read_batches():
             is_included = resident_rows != ERASED_ROW
-            self.erased_trip_count += int((~is_included).sum())
+            self.skipped.erased_count += int((~is_included).sum())
             batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
             columns, skipped_batch = {}, None
-            if self.trip_id_keys:
-                columns = self.encode_trip_ids(batch, resident_rows)
+            if self.trip_ids.keys:
+                columns = self.trip_ids.encode_ids(batch, resident_rows)
             block = TripBlock(resident_rows, batch.row_numbers, columns)
             self.add_trip_times(batch, block)
             if CHOICE_COLUMN in self.source_keys:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
-                earlier_block_count = len(self.skipped_blocks)
-                withdrawn_count = len(self.withdrawn_blocks)
+                earlier_block_count = len(self.skipped.blocks)
+                withdrawn_count = len(self.skipped.withdrawn_blocks)
                 modes, mode_indices = self._resolve_modes(cells, block)
                 encoder = self.context.encoders[CHOICE_COLUMN]
                 columns[CHOICE_COLUMN] = encoder.encode_values(cells, modes, mode_indices)
                 is_included = ~np.isnan(columns[CHOICE_COLUMN])
-                if self.trip_id_keys:
-                    blocks = self.skipped_blocks[earlier_block_count:]
-                    self._add_dates(batch, blocks + self.withdrawn_blocks[withdrawn_count:])
+                if self.trip_ids.keys:
+                    blocks = self.skipped.blocks[earlier_block_count:]
+                    self._add_dates(batch, blocks + self.skipped.withdrawn_blocks[withdrawn_count:])
                 elif not is_included.all():
                     skipped_batch = batch.select_rows(~is_included)
-                    self.skipped_blocks[earlier_block_count:] = [block.select_rows(~is_included)]
+                    self.skipped.blocks[earlier_block_count:] = [block.select_rows(~is_included)]
                 batch, block = batch.select_rows(is_included), block.select_rows(is_included)
             for key in self.source_keys:
                 if key != CHOICE_COLUMN:
-                    block.columns[key] = self.encode_column(batch, key, self.context.encoders[key])
+                    block.columns[key] = self.columns.encode_column(
+                        batch, key, self.context.encoders[key]
+                    )
             if skipped_batch:  # Only now do the encoders know a first file's kinds and labels.
-                self.skipped_blocks[-1].columns.update(self.encode_skipped_rows(skipped_batch))
+                self.skipped.blocks[-1].columns.update(self.encode_skipped_rows(skipped_batch))
             if CHOICE_COLUMN in self.source_keys and len(block):
                 self._check_availability(batch, block.columns, modes, mode_indices[is_included])
             is_complete = self.skip_incomplete_trips(block, self._find_missing_cells(block))
@@ -92,7 +92,7 @@ class WideDiaryFile(DiaryFile):
             rows = batch.select_rows(np.isin(batch.row_numbers, block.row_numbers))
             with self.problems.collect_error(key):
                 cells = rows.get_cells(self.source_keys[key])
-                block.columns[key] = self._encode_skipped_cells(key, cells)
+                block.columns[key] = self.columns.encode_skipped_cells(key, cells)
 
     def _resolve_modes(
         self, cells: Cells, block: TripBlock
@@ -101,7 +101,7 @@ class WideDiaryFile(DiaryFile):
 
         The commonest skipped labels are named, since a host may recognize an unmapped mode.
         """
-        labels, indices = cells.parse_distinct(self.parse_mode_label)
+        labels, indices = cells.parse_distinct(self.columns.parse_mode_label)
         modes: list[str | float | None] = [None] * len(labels)
         _, first_rows, counts = np.unique(indices, return_index=True, return_counts=True)
         unnamed_indices = []
@@ -114,7 +114,7 @@ class WideDiaryFile(DiaryFile):
                 example = f"{cells.locate_cell(first_rows[index])}: {error}"
             if modes[index] is not None:
                 continue
-            is_named = cause in self.skipped_counts or len(self.skipped_counts) < _MAX_CAUSE_COUNT
+            is_named = cause in self.skipped.counts or len(self.skipped.counts) < _MAX_CAUSE_COUNT
             if label and example:
                 self.problems.setdefault(cause, example)
             elif is_named or example or not label:
@@ -133,7 +133,7 @@ class WideDiaryFile(DiaryFile):
         return {
             key: np.isnan(block.columns[key]) & is_used.get(key, True)
             for key in filter(self.context.settings.is_checked, self.source_keys)
-            if self.requires_value(key, default=key in mode_keys)
+            if self.columns.requires_value(key, default=key in mode_keys)
         }
 
     def _check_availability(

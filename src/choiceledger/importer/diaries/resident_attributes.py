@@ -7,9 +7,10 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.importer.diaries.context import ImportContext
+from choiceledger.importer.diaries.diary_files import DiaryFile
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging.sorter import ResidentSorter, TripBlock
-from choiceledger.importer.readers.diary_files import DiaryFile, ImportContext
 from choiceledger.importer.readers.values import ColumnEncoder
 from choiceledger.importer.settings import ImportSettings
 from choiceledger.importer.validation.inspection import FileInspector
@@ -32,7 +33,7 @@ class AttributeTable:
         with ResidentSorter(None) as sorter:
             for batch, rows in table.read_batches():
                 columns = {
-                    key: table.encode_column(batch, key, self._encoders[key])
+                    key: table.columns.encode_column(batch, key, self._encoders[key])
                     for key in table.source_keys
                 }
                 sorter.add_block(TripBlock(rows, batch.row_numbers, columns))
@@ -58,7 +59,7 @@ class AttributeTable:
             return self.join_attributes(file, block.select_rows(~is_unlisted))
         for key, values in self._encode_rows(rows, file.context.encoders).items():
             block.columns[key] = values[indices]
-        required_keys = filter(self._table.requires_value, self.column_names)
+        required_keys = filter(self._table.columns.requires_value, self.column_names)
         missing_cells = {
             key: np.isnan(block.columns[key])
             for key in filter(file.context.settings.is_checked, required_keys)
@@ -72,7 +73,7 @@ class AttributeTable:
         """Return the checked values of those resident rows that have a complete row here."""
         rows = self._find_rows(list(resident_ids.values()))
         is_complete = np.ones(len(self._block), np.bool_)
-        for key in filter(self._table.requires_value, self.column_names):
+        for key in filter(self._table.columns.requires_value, self.column_names):
             is_complete &= ~np.isnan(self._block.columns[key])
         is_listed = np.append(is_complete, False)[rows]
         block = FileInspector(self._table).inspect_block(self._block.select_rows(rows[is_listed]))

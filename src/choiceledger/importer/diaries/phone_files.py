@@ -15,11 +15,14 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import compute_column_key, format_label
+from choiceledger.importer.diaries.context import ImportContext
+from choiceledger.importer.diaries.skipped_trips import UNKNOWN_MODE_CAUSE
+from choiceledger.importer.diaries.wide_format import WideDiaryFile
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging.sorter import TripBlock
-from choiceledger.importer.readers.diary_files import UNKNOWN_MODE_CAUSE, ImportContext
+from choiceledger.importer.readers.cells import Cells
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN, Locations, list_names
-from choiceledger.importer.readers.table_files import Batch, Cells
+from choiceledger.importer.readers.table_files import Batch
 from choiceledger.importer.readers.time_forms import parse_duration
 from choiceledger.importer.readers.values import (
     DAY_SECONDS,
@@ -28,7 +31,6 @@ from choiceledger.importer.readers.values import (
     parse_time,
     parse_time_of_day,
 )
-from choiceledger.importer.readers.wide_format import WideDiaryFile
 from choiceledger.node.store.diary_store import DEPARTURE_COLUMN, TRIP_TIME_COLUMN
 
 if TYPE_CHECKING:
@@ -74,7 +76,7 @@ class PhoneDiaryFile(WideDiaryFile):
         self._has_periods = len(network.period_names) > 1
         coordinate_names = [*list_names(locations.origin), *list_names(locations.destination)]
         super().__init__(path, context, coordinate_names)
-        if set(self.find_keys(coordinate_names)) & set(self.source_keys.values()):
+        if set(self.table.find_keys(coordinate_names)) & set(self.source_keys.values()):
             raise InputError("coordinates are not stored; remove them from [columns]")
         if self._has_periods:
             self.table.require_columns([locations.departure])
@@ -90,17 +92,17 @@ class PhoneDiaryFile(WideDiaryFile):
         is_compatible = not context.earlier_keys or DEPARTURE_COLUMN in context.earlier_keys
         is_stored = self._departure_key in self.source_keys.values()
         is_ignored = self._departure_key in map(compute_column_key, self.mapping.ignore)
-        if is_compatible and not (self.trip_id_keys or is_stored or is_ignored):
+        if is_compatible and not (self.trip_ids.keys or is_stored or is_ignored):
             self.column_names[DEPARTURE_COLUMN] = DEPARTURE_COLUMN
-        self.has_timed_ids = self.has_timed_ids or self._departure_key in self.trip_id_keys
-        self._stores_trip_times = bool(self.trip_id_keys) and not (is_stored or is_ignored)
+        self.trip_ids.is_timed = self.trip_ids.is_timed or self._departure_key in self.trip_ids.keys
+        self._stores_trip_times = bool(self.trip_ids.keys) and not (is_stored or is_ignored)
         self._stores_trip_times &= self._departure_key in self.table.column_names
 
     def add_trip_times(self, batch: Batch, block: TripBlock) -> None:
         if DEPARTURE_COLUMN in self.column_names:
             block.columns[DEPARTURE_COLUMN] = self._encode_departures(batch, DEPARTURE_COLUMN, 60)
         elif self._stores_trip_times and TRIP_TIME_COLUMN not in block.columns:
-            step_seconds = 1 if self.has_timed_ids else DAY_SECONDS
+            step_seconds = 1 if self.trip_ids.is_timed else DAY_SECONDS
             block.columns[TRIP_TIME_COLUMN] = self._encode_departures(
                 batch, TRIP_TIME_COLUMN, step_seconds
             )
@@ -151,7 +153,7 @@ class PhoneDiaryFile(WideDiaryFile):
             if not is_complete.all():
                 batch, block = batch.select_rows(is_complete), block.select_rows(is_complete)
             yield block.select_rows(self._find_feasible_trips(batch, block))
-        if self.skipped_counts[OUTSIDE_ZONES_CAUSE] and not located_count:
+        if self.skipped.counts[OUTSIDE_ZONES_CAUSE] and not located_count:
             raise InputError(
                 f"{self.table.path}: no trip lies within the zones of {network.zones.path}; under "
                 "[locations] in the mapping file, longitude comes before latitude"
@@ -166,7 +168,8 @@ class PhoneDiaryFile(WideDiaryFile):
         is_known, periods = (origins >= 0) & (destinations >= 0), np.zeros_like(origins)
         if self._has_periods:
             seconds = batch.get_cells(self._departure_key).parse_numbers(
-                lambda text: self._parse_departure(text, self.create_parser()), fallback=math.nan
+                lambda text: self._parse_departure(text, self.columns.create_parser()),
+                fallback=math.nan,
             )
             periods = network.find_periods(seconds)
             is_known &= ~np.isnan(seconds)
@@ -197,7 +200,7 @@ class PhoneDiaryFile(WideDiaryFile):
         if self._departure_key in self.table.column_names:
             seconds = batch.get_cells(self._departure_key).parse_numbers(parse_cell, math.nan)
         self.context.encoders[key].observe_utc_offsets(*offsets)
-        return self.encode_times(key, seconds)
+        return self.trip_ids.encode_times(key, seconds)
 
     def _parse_skipped_coordinates(self, batch: Batch, end: int) -> NDArray[np.float64]:
         """Read each cell by itself, with NaN for an invalid one."""
@@ -205,7 +208,9 @@ class PhoneDiaryFile(WideDiaryFile):
         parts = [batch.get_cells(compute_column_key(name)) for name in list_names(names)]
 
         def parse_cell(text: str) -> float:
-            parser = ValueParser(None, ".") if isinstance(names, str) else self.create_parser()
+            parser = (
+                ValueParser(None, ".") if isinstance(names, str) else self.columns.create_parser()
+            )
             return value if isinstance(value := parser.parse_value(text), float) else math.nan
 
         if len(parts) == 1:
@@ -214,7 +219,7 @@ class PhoneDiaryFile(WideDiaryFile):
 
     def _requires_skim(self, key: str) -> bool:
         is_stored = key in self.column_names and self.context.settings.is_checked(key)
-        return is_stored and self.requires_value(key, default=True)
+        return is_stored and self.columns.requires_value(key, default=True)
 
     def _find_feasible_trips(self, batch: Batch, block: TripBlock) -> NDArray[np.bool_]:
         """Return where the chosen mode has a path, and count the other trips."""
@@ -293,7 +298,7 @@ class PhoneDiaryFile(WideDiaryFile):
     def _parse_local_time(self, text: str) -> tuple[int, int]:
         """Return the network's local time as seconds since 1970, and an offset as in TripDates."""
         time_zone = self._network.time_zone
-        if ":" in text or (number := self.create_parser().parse_number(text)) is None:
+        if ":" in text or (number := self.columns.create_parser().parse_number(text)) is None:
             written = parse_time(text, time_zone)
         elif _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
             written = datetime.datetime.fromtimestamp(number, time_zone)

@@ -1,0 +1,1 @@
+"""Turns a diary file of any layout into blocks of trips."""
