@@ -150,8 +150,8 @@ class LoadedCluster:
         ranked = sorted(zip(cores.round(2), self._process_kinds.values(), strict=True))
         result["max_cores"] = {kind: value for value, kind in ranked}
         result["min_http_cores"] = min(value for value, kind in ranked if kind == "http")
-        fleet_cores = sum(value for value, kind in ranked if kind in ("node", "relay"))
-        result["fleet_cores"] = round(fleet_cores, 2)
+        node_cores = sum(value for value, kind in ranked if kind in ("node", "relay"))
+        result["node_cores"] = round(node_cores, 2)
         result["election_count"] = self._count_elections() - election_count
         click.echo(json.dumps({**result, "load": round(os.getloadavg()[0], 1)}))
 

@@ -19,7 +19,7 @@ from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.ledger import entries
 from choiceledger.ledger.residents.history_copies import HistoryCopy, encode_history_copy
 from choiceledger.ledger.state import LedgerState
-from choiceledger.node.history_keeper import HistoryKeeper
+from choiceledger.node.history_replica import HistoryReplica
 from choiceledger.operator.core import TICK_INTERVAL_MS
 from choiceledger.operator.queries.history_server import HistoryServer
 from choiceledger.protocol.wire import encode_message
@@ -68,7 +68,7 @@ def measure_job(ledger, rosters):
         def send_request(request, name=name):
             requests.append(msgspec.structs.replace(request, node_name=name))
 
-        keeper = keepers[name] = HistoryKeeper(HistoryCopy(b""), send_request, os.urandom)
+        keeper = keepers[name] = HistoryReplica(HistoryCopy(b""), send_request, os.urandom)
         keeper.set_view(b"view", 0)
         keeper.follow_roster(roster, 0)
     totals = SimpleNamespace(leader_seconds=0.0, node_seconds=0.0, bytes=0, pages=0, max_tick=0.0)

@@ -318,7 +318,7 @@ def test_wait_ends_if_the_consortium_never_answers(operators, monkeypatch):
             client.wait("base", timeout_seconds=1)
 
 
-def test_vouched_ledger_replaces_a_higher_checkpoint(operators):
+def test_recovered_ledger_replaces_a_higher_checkpoint(operators):
     server = operators.start_server("succeed", **{protocol.CHECKPOINT_HEADER: f"50:{'0' * 64}:0"})
     with operators.connect(server) as connection:
         post_request(connection)

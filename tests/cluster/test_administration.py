@@ -1,4 +1,4 @@
-"""Credential revocation, membership changes and vouching on a running cluster."""
+"""Credential revocation, membership changes and forced recovery on a running cluster."""
 
 import contextlib
 import json
@@ -144,7 +144,7 @@ def test_consortium_grows_and_removes_its_leader(start_cluster):
         assert "is revoked" in error
 
 
-def test_vouching_restarts_a_ledger_whose_third_operator_is_lost(start_cluster):
+def test_forced_recovery_restarts_a_ledger_whose_third_operator_is_lost(start_cluster):
     cluster = start_cluster()
     cluster.run_json("consent", "revoke", "r0")
     cluster.kill_processes("operator-0", "operator-1", "operator-2")
@@ -160,7 +160,9 @@ def test_vouching_restarts_a_ledger_whose_third_operator_is_lost(start_cluster):
     assert cluster.run_json("audit", "verify", cluster.export_ledger())["vouch_count"] == 1
 
 
-def test_revoked_administrator_cannot_vouch_before_the_revocation_is_applied(start_cluster):
+def test_revoked_administrator_cannot_force_a_recovery_before_the_revocation_is_applied(
+    start_cluster,
+):
     cluster = start_cluster()
     config_path = issue_credentials(cluster, "administrator", "former") / "client.toml"
     cluster.run_json("consortium", "revoke", "former")
@@ -186,7 +188,7 @@ def test_renewed_node_and_operator_keep_their_identities(start_cluster):
     assert report["effective_entry_counts"]["NodeRegistered"] > NODE_COUNT
 
 
-def test_second_replacement_of_a_day_needs_a_vouch(start_cluster):
+def test_second_replacement_of_a_day_needs_a_forced_recovery(start_cluster):
     cluster = start_cluster()
     with run_new_operator(cluster, "east") as addresses:
         cluster.run_json("operator", "replace", "operator-0", "east", *addresses)

@@ -56,7 +56,9 @@ def test_backup_taken_during_a_fit_restores_a_consortium_that_lost_every_disk(
     cluster.export_ledger()
 
 
-def test_clients_and_nodes_follow_a_second_vouch_for_the_same_backup(start_cluster, tmp_path):
+def test_clients_and_nodes_follow_a_second_forced_recovery_of_the_same_backup(
+    start_cluster, tmp_path
+):
     cluster, backup_path = start_cluster(), tmp_path / "backup.sqlite"
     directory = cluster.layout.get_data_directory(cluster.wait_for_leader())
     cluster.run_json("operator", "backup", directory, backup_path)

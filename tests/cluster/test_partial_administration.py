@@ -13,7 +13,7 @@ from choiceledger.transport.identity import Role
 OPERATOR_NAMES = ("operator-0", "operator-1", "operator-2")
 
 
-def test_refused_vouch_does_not_take_effect_later(start_cluster, monkeypatch):
+def test_refused_forced_recovery_does_not_take_effect_later(start_cluster, monkeypatch):
     cluster = start_cluster()
     cluster.kill_processes(*OPERATOR_NAMES)
     cluster.start_processes(*OPERATOR_NAMES[:2])

@@ -1,4 +1,4 @@
-"""What the files of operators and nodes hold after a vouch."""
+"""What the files of operators and nodes hold after a forced recovery."""
 
 import base64
 import shutil

@@ -14,7 +14,7 @@ def force_recovery_of(survivors):
 
 
 @pytest.mark.parametrize("operator_count", [3, 5, 7])
-def test_vouching_for_a_majority_commits_a_new_epoch(operator_count):
+def test_forced_recovery_of_a_majority_commits_a_new_epoch(operator_count):
     cluster, _, followers = start_cluster(operator_count)
     entry = cluster.commit_payload(b"saved")
     cluster.crash(cluster.members)
@@ -24,14 +24,14 @@ def test_vouching_for_a_majority_commits_a_new_epoch(operator_count):
     assert (replica.membership.epoch, replica.membership.recovery_count) == (2, 1)
 
 
-def test_vouching_works_beside_an_operator_that_never_stopped():
+def test_forced_recovery_works_beside_an_operator_that_never_stopped():
     cluster, leader, (restarted, dead) = start_cluster(3)
     cluster.crash([restarted, dead])
     force_recovery_of([leader, restarted])
     cluster.wait_until(lambda: cluster.log.memberships[-1].recovery_count == 1, "vouched epoch")
 
 
-def test_vouching_needs_a_majority_of_disks_that_are_not_empty():
+def test_forced_recovery_needs_a_majority_of_disks_that_are_not_empty():
     cluster, _, _ = start_cluster(3)
     a, b, c = cluster.members
     c.crash()
@@ -50,7 +50,7 @@ def test_vouching_needs_a_majority_of_disks_that_are_not_empty():
             operator.force_recovery(["A", "B"])
 
 
-def start_survey_with_old_vouched_disks():
+def start_forced_recovery_of_old_disks():
     """Let survivors[0] get a report from the only holder of a commit, then partition that holder.
 
     survivors[1] has not started, so its first report completes the first round.
@@ -67,8 +67,8 @@ def start_survey_with_old_vouched_disks():
     return cluster, holder, survivors, entry
 
 
-def test_vouching_during_the_second_round_keeps_a_commit_reported_in_the_first():
-    cluster, _, survivors, entry = start_survey_with_old_vouched_disks()
+def test_forced_recovery_during_the_second_round_keeps_a_commit_reported_in_the_first():
+    cluster, _, survivors, entry = start_forced_recovery_of_old_disks()
     force_recovery_of(survivors)
     cluster.run_for(RECOVERY_TIMEOUT_MS * 2 / 3)
     cluster.network.heal()
@@ -76,15 +76,15 @@ def test_vouching_during_the_second_round_keeps_a_commit_reported_in_the_first()
     cluster.wait_for_convergence()
 
 
-def test_vouching_completes_when_an_operator_stops_after_its_first_report():
-    cluster, holder, survivors, _ = start_survey_with_old_vouched_disks()
+def test_forced_recovery_completes_when_an_operator_stops_after_its_first_report():
+    cluster, holder, survivors, _ = start_forced_recovery_of_old_disks()
     holder.crash()
     cluster.forget_commits()
     force_recovery_of(survivors)
     cluster.wait_until(lambda: cluster.log.memberships[-1].recovery_count == 1, "vouched epoch")
 
 
-def fork_by_vouching_for_old_disks(has_absent_commits: bool):
+def fork_by_forced_recovery(has_absent_commits: bool):
     """Return a vouched cluster, and an absent operator with a longer log of later terms."""
     cluster, _, _ = start_cluster(3)
     images = {operator: operator.disk.image for operator in cluster.members}
@@ -111,8 +111,8 @@ def fork_by_vouching_for_old_disks(has_absent_commits: bool):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_longer_uncommitted_log_yields_to_the_vouched_ledger(is_restarted):
-    cluster, absent = fork_by_vouching_for_old_disks(has_absent_commits=False)
+def test_longer_uncommitted_log_yields_to_the_recovered_ledger(is_restarted):
+    cluster, absent = fork_by_forced_recovery(has_absent_commits=False)
     if is_restarted:
         restart_operator(absent)
     absent.resume()
@@ -121,8 +121,8 @@ def test_longer_uncommitted_log_yields_to_the_vouched_ledger(is_restarted):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_operator_with_commits_that_the_vouched_ledger_lacks_stops_and_keeps_them(is_restarted):
-    cluster, absent = fork_by_vouching_for_old_disks(has_absent_commits=True)
+def test_operator_with_commits_that_the_recovered_ledger_lacks_stops_and_keeps_them(is_restarted):
+    cluster, absent = fork_by_forced_recovery(has_absent_commits=True)
     leader, entries = cluster.find_leader(), absent.disk.image.entries
     absent.check_replica = lambda: None
     if is_restarted:

@@ -35,7 +35,7 @@ def found_ledger(cluster, interval_ms=0):
 
 @pytest.mark.parametrize("interval_ms", [0, 3, 102, 2000])
 @pytest.mark.parametrize("operator_count", [1, 2, 3, 5])
-def test_late_founding_starts_the_ledger_without_a_vouch(operator_count, interval_ms):
+def test_late_founding_starts_the_ledger_without_a_forced_recovery(operator_count, interval_ms):
     cluster, _ = start_late_cluster(operator_count)
     found_ledger(cluster, interval_ms)
     cluster.commit_payload(b"first")

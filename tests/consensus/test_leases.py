@@ -55,7 +55,7 @@ def test_founders_become_a_minority_only_after_their_leases(founder_count, opera
     assert propose_names(cluster, names).membership.names == tuple(names)
 
 
-def test_vouch_lets_the_founders_become_a_minority_at_once():
+def test_forced_recovery_lets_the_founders_become_a_minority_at_once():
     cluster = start_leased_cluster(1)
     grow_cluster(cluster, 2)
     assert propose_names(cluster, "ABZ", is_forced=True)
@@ -139,7 +139,7 @@ def test_every_operator_may_change_its_address_on_one_day():
 
 
 @pytest.mark.parametrize("operator_count", [1, 2, 3, 5])
-def test_power_cut_needs_a_vouch_only_after_the_leases(operator_count):
+def test_power_cut_needs_a_forced_recovery_only_after_the_leases(operator_count):
     cluster = start_leased_cluster(operator_count)
     for _ in range(3):
         cluster.skipped_ms += 30 * HOUR_MS
@@ -160,8 +160,8 @@ def test_power_cut_needs_a_vouch_only_after_the_leases(operator_count):
 
 
 @pytest.mark.parametrize(("operator_count", "wiped_count"), [(2, 1), (3, 1), (4, 2)])
-def test_vouch_for_all_operators_may_include_empty_disks(operator_count, wiped_count):
-    """Half of the disks are no majority, so no other vouch would end the wait."""
+def test_forced_recovery_of_all_operators_may_include_empty_disks(operator_count, wiped_count):
+    """Half of the disks are no majority, so no other forced recovery would end the wait."""
     cluster = start_leased_cluster(operator_count)
     entry = cluster.commit_payload(b"revocation")
     cluster.wait_for_convergence()

@@ -35,8 +35,8 @@ def test_restored_operator_waits_for_the_only_other_holder_of_a_commit(is_wiped)
 
 
 def test_entry_that_moves_between_restored_operators_during_a_survey_is_not_lost():
-    cluster, first, (surveyor, last, *lagging) = start_cluster(5)
-    images = {operator: operator.disk.image for operator in (first, surveyor, last)}
+    cluster, first, (poller, last, *lagging) = start_cluster(5)
+    images = {operator: operator.disk.image for operator in (first, poller, last)}
     cluster.partition(lagging, list(images))
     entry = cluster.commit_payload(b"revocation")
 
@@ -50,15 +50,15 @@ def test_entry_that_moves_between_restored_operators_during_a_survey_is_not_lost
             operator.start()
         cluster.run_for(250)
 
-    run_with_blocked_links([first, surveyor], (last, surveyor), (last, first))
-    run_with_blocked_links([], (last, surveyor), (first, surveyor))
+    run_with_blocked_links([first, poller], (last, poller), (last, first))
+    run_with_blocked_links([], (last, poller), (first, poller))
     assert first.replica.get_hash(entry.index) == entry.hash
-    run_with_blocked_links([last], (first, surveyor), (first, last))
-    assert not surveyor.replica.is_recovered
+    run_with_blocked_links([last], (first, poller), (first, last))
+    assert not poller.replica.is_recovered
 
     cluster.network.heal()
     cluster.wait_for_convergence()
-    assert surveyor.replica.get_hash(entry.index) == entry.hash
+    assert poller.replica.get_hash(entry.index) == entry.hash
 
 
 def test_recovery_starts_again_when_the_holder_of_the_most_advanced_log_dies():

@@ -1,4 +1,4 @@
-"""Restored backups, old disk images and repeated vouches."""
+"""Restored backups, old disk images and repeated forced recoveries."""
 
 import pytest
 
@@ -84,7 +84,7 @@ def test_disk_images_of_the_founders_wait_until_the_other_operators_have_rediall
 
 
 @pytest.mark.parametrize("operator_count", [1, 3, 5])
-def test_backups_on_every_operator_need_a_vouch_even_after_restarts(operator_count):
+def test_backups_on_every_operator_need_a_forced_recovery_even_after_restarts(operator_count):
     cluster, leader, _ = start_cluster(operator_count)
     restore_disks(cluster.members, create_backup(leader))
     for _ in range(2):
@@ -102,7 +102,7 @@ def test_backups_on_every_operator_need_a_vouch_even_after_restarts(operator_cou
     cluster.commit_payload(b"a power cut needs no second vouch")
 
 
-def test_vouch_for_an_intact_majority_is_not_marked_as_restored():
+def test_forced_recovery_of_an_intact_majority_is_not_marked_as_restored():
     cluster, leader, followers = start_cluster(3)
     backup = create_backup(leader)
     entry = cluster.commit_payload(b"revocation")
@@ -117,7 +117,7 @@ def test_vouch_for_an_intact_majority_is_not_marked_as_restored():
     assert entry in leader.disk.image.entries
 
 
-def test_second_vouch_for_one_backup_outranks_the_first():
+def test_second_forced_recovery_of_one_backup_outranks_the_first():
     cluster, absent, survivors = start_cluster(3)
     backup = create_backup(absent)
     restore_disks(cluster.members, backup)
@@ -141,7 +141,7 @@ def test_second_vouch_for_one_backup_outranks_the_first():
     assert all(entry in operator.disk.image.entries for operator in survivors)
 
 
-def test_returning_operator_with_later_incarnations_does_not_undo_a_vouch():
+def test_returning_operator_with_later_incarnations_does_not_undo_a_forced_recovery():
     cluster, _, _ = start_cluster(5)
     *survivors, returning, _ = cluster.members
     backup = create_backup(returning)
@@ -184,7 +184,7 @@ def test_returning_operator_keeps_its_last_commit(is_backup):
     assert entry in absent.disk.image.entries
 
 
-def test_vouch_for_an_operator_that_does_not_report_lapses():
+def test_forced_recovery_of_an_operator_that_does_not_report_lapses():
     cluster, leader, (late, _) = start_cluster(3)
     cluster.crash(cluster.members)
     leader.start()
@@ -195,7 +195,7 @@ def test_vouch_for_an_operator_that_does_not_report_lapses():
     assert not leader.replica.is_recovered
 
 
-def test_vouch_number_that_overflows_the_term_is_refused():
+def test_recovery_number_that_overflows_the_term_is_refused():
     cluster, leader, _ = start_cluster(3)
     restart_operator(leader)
     with pytest.raises(MembershipError, match="check the clock"):
@@ -203,7 +203,9 @@ def test_vouch_number_that_overflows_the_term_is_refused():
 
 
 @pytest.mark.parametrize("is_forced", [False, True])
-def test_intact_majority_waits_after_a_power_cut_for_the_last_operator_or_a_vouch(is_forced):
+def test_intact_majority_waits_after_a_power_cut_for_the_last_operator_or_a_forced_recovery(
+    is_forced,
+):
     """A restarted disk may be an old image, and the absent operator the only other holder."""
     cluster, leader, followers = start_cluster(3)
     entry = cluster.commit_payload(b"revocation")

@@ -16,7 +16,7 @@ class Resident:
     is_revoked: bool
     version: int = 1
     spent: int = 0
-    # By vouch number, before the current one.
+    # By recovery number, before the current one.
     earlier_charges: dict[int, int] = field(default_factory=dict)
 
     @property

@@ -2,7 +2,7 @@
 
 The fault model: any processes may crash, pause or be cut off at any time. The operators that have
 lost data and not yet recovered are a minority of every membership in use. An administrator
-vouches only for intact disks.
+forces recoveries only of intact disks.
 """
 
 import contextlib
@@ -138,7 +138,8 @@ class FaultInjector:
     def jump_clock(self) -> None:
         magnitude_ms = self._random.choice([500, 60_000, 10**9])
         self._choose_process().clock_offset_ms = self._random.uniform(-1, 1) * magnitude_ms
-        # Only the largest jumps exceed a lease. After the others, recovery must need no vouch.
+        # Only the largest jumps exceed a lease. After the others, recovery must need no forced
+        # recovery.
         self._can_leases_expire |= magnitude_ms == 10**9
 
     def partition_network(self) -> None:

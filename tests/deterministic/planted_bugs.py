@@ -79,7 +79,7 @@ def trust_restored_backups(patch: MonkeyPatch) -> None:
     patch.setattr(Recovery, "_list_stale_operators", lambda *_: [])
 
 
-def number_vouch_by_restored_log(patch: MonkeyPatch) -> None:
+def number_recovery_by_restored_log(patch: MonkeyPatch) -> None:
     force_recovery = Recovery.force_recovery
     patch.setattr(
         Recovery,

@@ -1,7 +1,8 @@
-"""One seeded run of a growing consortium whose administrator restores backups and vouches.
+"""One seeded run of a growing consortium with restored backups and forced recoveries.
 
-Retired operators keep running. Only a vouch for backups may lose entries, and the checker then
-starts again from the vouched log, so it holds every operator to all that is committed afterwards.
+Retired operators keep running. Only a forced recovery of backups may lose entries, and the checker
+then starts again from the recovered log, so it holds every operator to all that is committed
+afterwards.
 """
 
 from collections import Counter
@@ -29,7 +30,7 @@ def create_backup(operator: ReplicaProcess) -> DiskImage:
 
 
 class _AbandonableProcess(ReplicaProcess):
-    """While is_abandoned, its disk may hold a ledger that a vouch has replaced."""
+    """While is_abandoned, its disk may hold a ledger that a forced recovery has replaced."""
 
     is_abandoned = False
 
@@ -49,14 +50,14 @@ class _AbandonableProcess(ReplicaProcess):
 
 
 class _RestorableCluster(Cluster):
-    """recovery_entry is the first entry that was confirmed after the latest vouch for backups."""
+    """recovery_entry is the first confirmed entry after the latest forced recovery of backups."""
 
     operator_class = _AbandonableProcess
     recovery_entry: LogEntry | None = None
 
 
 class _OrdinaryFaultInjector(FaultInjector):
-    """Leaves membership changes and vouches to the run, and has no effect once it has finished."""
+    """Leaves membership changes and forced recoveries to the run. It has no effect afterwards."""
 
     _is_finished = False
 
@@ -245,7 +246,7 @@ class _RestoreRun:
             self._commit_entry()
 
     def _force_recovery(self, survivors: list[ReplicaProcess]) -> None:
-        """The administrator remembers no earlier vouch, so only the time numbers this one."""
+        """The administrator remembers no earlier recovery, so only the time numbers this one."""
         cluster = self.cluster
         cluster.start(survivors)
         cluster.run_for(1000)

@@ -102,7 +102,7 @@ class RelayProcess(Process):
             self._system.send_message(self, link[0], message)
 
 
-def _create_summer(job, secrets):
+def _create_accumulator(job, secrets):
     source = fixtures.SecretVectorSource(decode_task(job.task), secrets)
     return lambda *arguments: [sum_vectors_with_checksum(source, *arguments)]
 
@@ -129,7 +129,7 @@ class NodeProcess(Process):
     def boot(self) -> None:
         self.relay = None
         self._attempt_count = self.node_index
-        self._scorer = Scorer(_create_summer, self._sample_noise)
+        self._scorer = Scorer(_create_accumulator, self._sample_noise)
         self._contribution: Contribution | None = None
         genesis_hash, self._saved_revision = self._system.genesis_entry.hash, 0
         self.core = node_core.NodeCore(

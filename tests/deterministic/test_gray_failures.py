@@ -213,12 +213,12 @@ def test_large_node_has_a_deadline_in_proportion_to_its_size():
 
 
 @pytest.mark.parametrize("operator_count", [3, 5])
-@pytest.mark.parametrize("is_deaf", [True, False], ids=["unheard_relays", "unheard_leader"])
-def test_leader_without_relays_hands_over_within_five_seconds(operator_count, is_deaf):
+@pytest.mark.parametrize("drops_incoming", [True, False], ids=["unheard_relays", "unheard_leader"])
+def test_leader_without_relays_hands_over_within_five_seconds(operator_count, drops_incoming):
     loaded = LoadedSystem(operator_count, keeps_jobs_running=True)
     system, leader = loaded.system, loaded.system.wait_for_leader()
     sides = list(system.relays), [leader.name]
-    system.network.block(*sides[:: 1 if is_deaf else -1])
+    system.network.block(*sides[:: 1 if drops_incoming else -1])
     assert loaded.time_next_step() < 5000
     term = system.find_leader().replica.term
     loaded.run_with_few_steps(35_000)

@@ -12,8 +12,8 @@ STEP_COUNT = 4
 
 
 @pytest.mark.parametrize("is_pipelined", [False, True])
-@pytest.mark.parametrize("has_room", [False, True])
-def test_job_finishes_whether_or_not_it_gets_its_next_instalment(is_pipelined, has_room):
+@pytest.mark.parametrize("has_free_allowance", [False, True])
+def test_job_finishes_whether_or_not_it_gets_its_next_instalment(is_pipelined, has_free_allowance):
     system = start_system()
     submission = system.create_job(STEP_COUNT)
     if is_pipelined:
@@ -23,9 +23,11 @@ def test_job_finishes_whether_or_not_it_gets_its_next_instalment(is_pipelined, h
     instalment = submission.rho_units // 2
     system.commit_command(replace(submission, instalment_rho_units=instalment))
     job = system.get_job(submission.job_id)
-    if not has_room:
+    if not has_free_allowance:
         system.commit_command(entries.QuotaSet(submission.institution, 0.0, 0, "administrator", 0))
     wait_until_finished(system, job)
     query_rho_units = job.steps[0].spent_rho_units
-    assert job.spent_rho_units == (STEP_COUNT * query_rho_units if has_room else instalment)
+    assert job.spent_rho_units == (
+        STEP_COUNT * query_rho_units if has_free_allowance else instalment
+    )
     assert len({step.eligible_count for step in job.steps}) == 1

@@ -92,7 +92,7 @@ def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(
 ):
     """Offline residents whom no history predicts add to the outage's share."""
     if not has_offline_residents:
-        give_history(system, 0)
+        record_presence_history(system, 0)
     system.crash(system.nodes[:2])
     job = submit_job(system)
     system.run_for(OUTAGE_WAIT_MS / 2)
@@ -215,7 +215,7 @@ def test_node_that_declines_the_queries_in_flight_is_awaited_by_the_next(system)
     assert {step.node_count for step in job.steps} == {30}
 
 
-def give_history(system, absent_count):
+def record_presence_history(system, absent_count):
     """No resident is offline, so that only the nodes' absence counts."""
     for node in system.nodes:
         node.core._presence = None
@@ -228,7 +228,7 @@ def give_history(system, absent_count):
 @pytest.mark.parametrize("system", [150], indirect=True)
 def test_nodes_that_fall_silent_together_are_an_outage_across_a_failover(system):
     """Their 2.0% of the residents are below the 3% that the histories predict."""
-    give_history(system, 3000)
+    record_presence_history(system, 3000)
     system.crash(system.nodes[:3])
     job = submit_job(system, 2)
     system.run_for(20_000)
@@ -242,7 +242,7 @@ def test_nodes_that_fall_silent_together_are_an_outage_across_a_failover(system)
 
 @pytest.mark.parametrize("system", [150], indirect=True)
 def test_nodes_that_fall_silent_apart_cause_no_wait(system):
-    give_history(system, 3000)
+    record_presence_history(system, 3000)
     for node in system.nodes[:3]:
         node.crash()
         system.run_for(15_000)
@@ -253,7 +253,7 @@ def test_nodes_that_fall_silent_apart_cause_no_wait(system):
 
 @pytest.mark.parametrize("system", [150], indirect=True)
 def test_job_waits_for_the_restart_of_a_node_that_is_always_present(system):
-    give_history(system, 0)
+    record_presence_history(system, 0)
     system.nodes[0].crash()
     job = submit_job(system, 2)
     system.run_for(10_000)

@@ -72,7 +72,7 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, run_seed, expected_messag
         (bugs.trust_restored_backups, "P1"),
         (bugs.ignore_expired_leases, "P1"),
         (bugs.outgrow_leased_membership, "P1"),
-        (bugs.number_vouch_by_restored_log, "P1|progress"),
+        (bugs.number_recovery_by_restored_log, "P1|progress"),
         (bugs.forget_recovery_at_new_incarnation, "progress"),
     ],
 )

@@ -1,4 +1,4 @@
-"""A vouch for backups keeps the revocations and charges that a node holds."""
+"""A forced recovery of backups keeps the revocations and charges that a node holds."""
 
 import pytest
 
@@ -73,7 +73,7 @@ def list_returns(system):
 
 @pytest.mark.parametrize("is_marked", [True, False])
 @pytest.mark.parametrize("restarts_nodes", [True, False])
-def test_revocation_and_charges_outlast_a_vouch_for_an_earlier_backup(
+def test_revocation_and_charges_outlast_a_forced_recovery_of_an_earlier_backup(
     system, is_marked, restarts_nodes
 ):
     charges = run_job(system)
@@ -129,7 +129,7 @@ def test_late_node_returns_before_it_answers_a_running_job(system):
     assert spent[other_row] == charges[other_row] + job.accounts.find_outcome(other_row)[0]
 
 
-def test_second_vouch_for_the_same_backup_keeps_both_lost_logs(system):
+def test_second_forced_recovery_of_the_same_backup_keeps_both_lost_logs(system):
     backup, charges = create_backup(system.find_leader()), 0
     for recovery_number, resident_id in enumerate(fixtures.SIGNER_IDS[:2], 1):
         charges += run_job(system)
@@ -174,7 +174,7 @@ def test_new_node_of_moved_residents_returns_their_histories(system, is_move_los
     assert consent["is_revoked"][get_row(system, resident_id)]
 
 
-def test_vouch_for_intact_disks_appends_no_history(system):
+def test_forced_recovery_of_intact_disks_appends_no_history(system):
     run_job(system)
     system.commit_command(system.create_revocation(RESIDENT_ID))
     system.run_for(600)

@@ -107,7 +107,7 @@ def test_nodes_refuse_a_ledger_that_was_rolled_back(system, caplog):
     assert "rolled back" in caplog.text
 
 
-def test_vouching_ends_all_sessions_and_queries(system):
+def test_forced_recovery_ends_all_sessions_and_queries(system):
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
     *survivors, _ = system.members
@@ -127,7 +127,7 @@ def test_vouching_ends_all_sessions_and_queries(system):
     assert job.spent_rho_units == (len(job.steps) + 1) * query.entry.plan.rho_units
 
 
-def test_vouching_for_disks_that_lack_a_released_seal_reuses_no_mask(system):
+def test_forced_recovery_of_disks_that_lack_a_released_seal_reuses_no_mask(system):
     job = submit_job(system)
     query = system.wait_until(lambda: job.query, "query")
     *survivors, _ = system.members

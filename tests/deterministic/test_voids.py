@@ -1,4 +1,4 @@
-"""A sealed query is paid for, so only the loss of its keys or a vouch may end it without a step."""
+"""A sealed query is paid for, so only the loss of its keys or a forced recovery may void it."""
 
 import pytest
 from msgspec.structs import replace
@@ -7,7 +7,7 @@ from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
-from choiceledger.operator.keys import KeyKeeper
+from choiceledger.operator.keys import KeyManager
 from choiceledger.operator.messages import MembershipChange, ShareReply, ShareRequest
 from choiceledger.operator.queries import pipeline
 from choiceledger.operator.queries.coordinator import Coordinator
@@ -94,7 +94,7 @@ def wait_for_void(system, query):
     assert (void.query_index, void.reason[:7]) == (query.index, "a vouch")
 
 
-def test_operators_can_change_after_a_vouch_although_no_node_returns(system):
+def test_operators_can_change_after_a_forced_recovery_although_no_node_returns(system):
     job, leader = submit_job(system), system.find_leader()
     query = wait_for_seal_without_shares(system, job)
     survivors = [leader, system.get_followers(leader)[0]]
@@ -120,7 +120,7 @@ def wait_for_uncommitted_seal(system, job):
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
-def test_vouch_voids_a_search_query_and_replaces_the_keys(system, is_committed):
+def test_forced_recovery_voids_a_search_query_and_replaces_the_keys(system, is_committed):
     job, leader = submit_job(system), system.find_leader()
     if is_committed:
         wait_for_seal_without_shares(system, job)
@@ -182,7 +182,9 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
 
 
 @pytest.mark.parametrize("node_state", ["old", "rebuilt"])
-def test_no_leader_releases_a_vouched_search_query_whatever_the_nodes_remember(system, node_state):
+def test_no_leader_releases_a_recovered_search_query_whatever_the_nodes_remember(
+    system, node_state
+):
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
     system.crash([*system.members, *system.nodes])
@@ -203,7 +205,7 @@ def submit_table(system):
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
-def test_vouch_for_intact_disks_keeps_a_query_that_feeds_the_result(system, is_committed):
+def test_forced_recovery_of_intact_disks_keeps_a_query_that_feeds_the_result(system, is_committed):
     job, leader = submit_table(system), system.find_leader()
     wait_for_seal_without_shares(system, job) if is_committed else wait_for_uncommitted_seal(
         system, job
@@ -244,13 +246,13 @@ def test_query_that_feeds_the_result_is_void_at_once_without_keys_or_after_a_res
     assert cause != "backup" or query.hash not in released
 
 
-def test_holder_ignores_a_request_for_a_vouched_query(system, monkeypatch):
+def test_holder_ignores_a_request_for_a_recovered_query(system, monkeypatch):
     """A leader of the earlier release would send one."""
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
     system.crash(system.members)
     monkeypatch.setattr(Coordinator, "advance", lambda *_: None)
-    monkeypatch.setattr(KeyKeeper, "tick", lambda _: None)
+    monkeypatch.setattr(KeyManager, "tick", lambda _: None)
     force_recovery(system, system.members[:2])
     system.wait_until(lambda: query.recovery_index, "vouch")
     released, leader = record_released_queries(system), system.find_leader()
@@ -260,7 +262,7 @@ def test_holder_ignores_a_request_for_a_vouched_query(system, monkeypatch):
     assert job.query is query and released == [query.hash]
 
 
-def test_paid_query_whose_nodes_stay_away_after_a_vouch_blocks_no_other_job(system):
+def test_paid_query_whose_nodes_stay_away_after_a_forced_recovery_blocks_no_other_job(system):
     job = submit_job(system)
     wait_for_seal_without_shares(system, job)
     system.crash([*system.members, *system.nodes[3:]])
@@ -270,7 +272,7 @@ def test_paid_query_whose_nodes_stay_away_after_a_vouch_blocks_no_other_job(syst
 
 
 def restore_majority(system, keeps_keys):
-    """Restore two of three operators from the leader's backup, and vouch for them."""
+    """Restore two of three operators from the leader's backup, and force their recovery."""
     backup, survivors = create_backup(system.find_leader()), system.members[:2]
     system.crash(system.members)
     for operator in survivors:
@@ -294,7 +296,7 @@ def test_query_that_is_sealed_in_a_backup_stays_charged_and_is_never_released(sy
     assert old_keys.isdisjoint(each.key for each in system.members[:2])
 
 
-def test_checkpoint_that_an_earlier_vouch_lost_holds_no_job(system):
+def test_checkpoint_that_an_earlier_forced_recovery_lost_holds_no_job(system):
     late_node, survivors = system.nodes[4], system.members[:2]
     backup = create_backup(system.find_leader())
     wait_until_finished(system, submit_job(system, step_count=20))

@@ -249,7 +249,7 @@ def test_bound_is_respected_and_reported():
     )
 
 
-def test_hopeless_budget_is_forecast_and_reported():
+def test_underfunded_budget_is_forecast_and_reported():
     result = run_job(LOGIT_TASK, generate_binary_diaries(), 0.02, 0)
     assert "too noisy" in forecast_precision(LOGIT_TASK, result.context).warnings[0]
     assert not result.estimate.converged

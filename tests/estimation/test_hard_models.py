@@ -238,7 +238,7 @@ def test_ordinary_long_tails_raise_no_warning():
     assert not any(run_job(LOGIT_TASK, diaries, 1.0, seed).estimate.warnings for seed in range(8))
 
 
-def test_hopeless_fit_stops_early_and_names_a_sufficient_epsilon():
+def test_underfunded_fit_stops_early_and_names_a_sufficient_epsilon():
     result = run_job(LOGIT_TASK, generate_binary_diaries(), 0.04, 0)
     assert not result.estimate.converged
     assert result.spent_fraction < 0.1

@@ -73,7 +73,7 @@ class OutageNodes(InProcessNodes):
 
 
 class OrdinaryAbsenceNodes(OutageNodes):
-    """absent_node_count nodes are absent, of a fleet in which each is absent 3% of the time."""
+    """absent_node_count nodes are absent now, and every node is absent 3% of the time."""
 
     def __init__(self, task, diaries, missing_count, absent_node_count=1):
         super().__init__(task, diaries, missing_count)

@@ -117,7 +117,7 @@ def _check_revocation_deadlines(history: History, violations: Violations) -> Non
         stop_time = attempt.start + REVOCATION_DEADLINE_SECONDS
         return bisect.bisect(times, attempt.start - 1) == bisect.bisect(times, stop_time)
 
-    def is_excused(attempts: list[Request]) -> bool:
+    def is_exempt(attempts: list[Request]) -> bool:
         start = attempts[0].start
         if history.faults:
             return any(
@@ -130,7 +130,7 @@ def _check_revocation_deadlines(history: History, violations: Violations) -> Non
     for attempts in group_revocations(history):
         seconds = get_answer_seconds(attempts)
         violations.require(
-            is_excused(attempts) if seconds is None else seconds <= REVOCATION_DEADLINE_SECONDS,
+            is_exempt(attempts) if seconds is None else seconds <= REVOCATION_DEADLINE_SECONDS,
             "P3.deadline",
             f"the first answer to {attempts[0]} took {seconds} s",
         )

@@ -181,7 +181,8 @@ class Replay:
         )
         if payload.kind == "QueryOpened" and job and self._is_rate_limited(job, payload.time_ms):
             self._rate_limited_indices.add(entry.index)
-        # No recorded run vouches for old disks, so no other disk can hold more than the ledger.
+        # No recorded run recovers from old disks, so no other disk can hold more than the
+        # ledger.
         statement = decode_payload(payload.message) if payload.kind == "NodeSigned" else payload
         self._require(
             statement.kind not in ("HistoriesReturned", "HistoriesMerged"),

@@ -220,7 +220,7 @@ def flip_bit_of_masked_sum(history, replay):
 
 
 @expect_violation("P2.false_fault")
-def blame_correct_node(history, replay):
+def record_fault_of_correct_node(history, replay):
     payload = SimpleNamespace(kind="FaultRecorded", name="node-0")
     history.ledger.append(Entry(len(history.ledger) + 1, 1, payload, None, ""))
 

@@ -325,7 +325,7 @@ def test_zero_in_the_main_matrix_of_a_sum_is_not_taken_for_a_time(host):
     with pytest.raises(InputError, match="matrix ride: 0 may mean no path"):
         Network(zones_path, host.write_file(text % '["walk", "ride"]', "skims.toml"), None)
     network = Network(zones_path, host.write_file(text % '["ride", "walk"]', "skims.toml"), None)
-    columns = network.look_up_trips(np.zeros(2, int), np.zeros(2, int), np.arange(2))
+    columns = network.lookup_trips(np.zeros(2, int), np.zeros(2, int), np.arange(2))
     assert columns["available_bus"].tolist() == [0, 1]
 
 

@@ -53,7 +53,7 @@ def read_batches(host):
     return inspect_store(host.store.load_snapshot()).batches
 
 
-def test_batch_replaces_its_namesake_and_leaves_the_others(host):
+def test_batch_replaces_the_one_of_its_name_and_leaves_the_others(host):
     import_batch(host, "week 1", {1: 10, 2: 11})
     import_batch(host, "week 2", {1: 20, 2: 21})
     summary = import_batch(host, "Week 1", {2: 12})

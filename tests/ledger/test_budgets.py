@@ -118,7 +118,7 @@ def test_lowered_quota_leaves_a_started_job_only_its_reservation(ledger):
     assert (ledger.get_job().queries, ledger.get_job().remaining_rho_units) == ([], 20)
 
 
-def test_usage_outlasts_revocations_moves_voids_vouches_and_snapshots(ledger):
+def test_usage_outlasts_revocations_moves_voids_forced_recoveries_and_snapshots(ledger):
     set_quota(ledger, 30)
     ledger.submit_job(rho_units=30)
     ledger.run_step()

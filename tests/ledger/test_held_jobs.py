@@ -1,4 +1,4 @@
-"""Once a node has shown that a vouch lost entries, a job is charged for nothing more."""
+"""Once a node has shown that a forced recovery lost entries, a job is charged for nothing more."""
 
 from msgspec.structs import replace
 

@@ -1,4 +1,4 @@
-"""What the ledger takes back after a vouch, from copies that may be old, repeated or late."""
+"""What the ledger merges after a forced recovery, from old, repeated or late copies."""
 
 import copy
 import random
@@ -91,7 +91,7 @@ def test_returned_charge_makes_a_running_job_refuse_the_resident(lost):
     assert (restored.spent[0], list(restored.get_job().refused)) == (ALLOWANCE - 5, [0])
 
 
-def test_copy_cannot_change_the_charges_since_the_latest_vouch(lost):
+def test_copy_cannot_change_the_charges_since_the_latest_forced_recovery(lost):
     lost.force_recovery(1).charge_everyone(5)
     lost.return_histories(entries.ResidentHistory(get_key(0), {1: 50, 2: 50}))
     assert lost.spent[0] == 5
@@ -240,7 +240,7 @@ def test_allowance_and_revocation_belong_to_a_key_and_not_to_a_person(lost):
     assert (lost.describe_consent(-1), lost.spent[-1]) == ((False, ALLOWANCE), 0)
 
 
-def test_erasure_binds_the_node_that_has_the_resident_but_only_after_a_vouch(lost):
+def test_erasure_binds_the_node_that_has_the_resident_but_only_after_a_forced_recovery(lost):
     restored = lost.create_backup()
     lost.apply_statement(0, entries.DiariesErased(("r0",)))
     assert lost.state.histories.select_changed_rows(np.arange(5), 0).tolist() == [0]

@@ -105,11 +105,11 @@ def test_default_capacity_does_not_depend_on_one_diary(host, monkeypatch):
         capacities.append(trip_capacity)
         raise NodeStartedError
 
-    def create_summer(_credentials, driver):
-        driver._create_summer(JOB, driver._store.load_snapshot().diaries)
+    def create_accumulator(_credentials, driver):
+        driver._create_accumulator(JOB, driver._store.load_snapshot().diaries)
 
     monkeypatch.setattr(process, "PaddedSource", record_capacity)
-    monkeypatch.setattr(process, "MirrorClient", create_summer)
+    monkeypatch.setattr(process, "MirrorClient", create_accumulator)
     for trip_count in (1, 8000):
         import_diaries(host, [*[120] * 300, 8000, trip_count])
         for dither in (0, 0.25, 0.5, 0.75):

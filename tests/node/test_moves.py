@@ -557,7 +557,7 @@ def test_resident_whom_the_saved_keys_lack_gets_no_second_record(hosts, is_revok
 
 
 @pytest.mark.parametrize("is_revocation_lost", [False, True])
-def test_move_is_repeated_after_a_vouch_has_lost_it(hosts, is_revocation_lost):
+def test_move_is_repeated_after_a_forced_recovery_has_lost_it(hosts, is_revocation_lost):
     earlier_name, consortium = hosts.found_node(5), hosts.consortium
     entry_count = len(consortium.payloads) + 2 * (not is_revocation_lost)
     name = replace_node(hosts, earlier_name)

@@ -26,11 +26,11 @@ class Leader:
         self.history = PresenceHistory(record)
         self.history.set_residents(resident_ids)
 
-    def take_samples(self, count, is_online=ONLINE, is_heard=True, absent_share=0.0):
+    def take_samples(self, count, is_online=ONLINE, is_reachable=True, absent_share=0.0):
         for _ in range(count):
             self.now_ms += PRESENCE_INTERVAL_MS
             self.tally = self.tally.add_sample(absent_share)
-            for delay_ms in (0, 1500) if is_heard else ():
+            for delay_ms in (0, 1500) if is_reachable else ():
                 self.history.record_tally(self.term, self.tally, is_online, self.now_ms + delay_ms)
         return self.tally
 
@@ -62,7 +62,7 @@ def test_weights_are_capped():
 def test_frozen_time_is_absence_although_its_tallies_arrive_afterwards():
     leader = Leader()
     leader.take_samples(3)
-    for tally in [leader.take_samples(1, is_heard=False) for _ in range(10)]:
+    for tally in [leader.take_samples(1, is_reachable=False) for _ in range(10)]:
         leader.history.record_tally(leader.term, tally, ONLINE, leader.now_ms)
     leader.take_samples(2)
     assert leader.get_counts() == (5, 10)
@@ -70,7 +70,7 @@ def test_frozen_time_is_absence_although_its_tallies_arrive_afterwards():
 
 def test_outage_is_left_out_of_the_history():
     leader = Leader()
-    leader.take_samples(1000, is_heard=False, absent_share=0.33)
+    leader.take_samples(1000, is_reachable=False, absent_share=0.33)
     leader.take_samples(1, absent_share=0.33)
     leader.take_samples(2)
     assert leader.get_counts() == (2, 0)
@@ -78,7 +78,7 @@ def test_outage_is_left_out_of_the_history():
 
 def test_unreliable_node_stands_for_absent_ones_in_weights_and_replicates():
     leader = Leader()
-    leader.take_samples(3050, is_heard=False)
+    leader.take_samples(3050, is_reachable=False)
     leader.take_samples(6900)
     assert leader.history.absence_percent == 30
     assert leader.create_weighting().weights == pytest.approx(1)
@@ -98,7 +98,7 @@ def test_history_survives_a_restart_a_new_leader_and_reordered_residents(tmp_pat
     leader.take_samples(10, np.array([False, True]))
     write_presence(path, leader.history.create_record())
     leader.term, leader.tally = 2, PresenceTally()
-    leader.take_samples(6, is_heard=False)
+    leader.take_samples(6, is_reachable=False)
     leader.start_node(read_presence(path), ("c", "a"))
     leader.take_samples(3)
     assert leader.get_counts() == (12, 7)

@@ -37,7 +37,7 @@ def create_task(rows, import_counter=1, job_id="job"):
     return ScoringTask(entry, entries.encode_entry(JOB), store, np.array(rows, np.int64))
 
 
-def create_summer(_job, diaries):
+def create_accumulator(_job, diaries):
     totals = diaries.sum_by_resident(diaries.columns["x"]).astype(np.int64)
     return lambda _plan, rows, _weighting: totals[rows, None]
 
@@ -55,7 +55,7 @@ def counter_path(tmp_path):
 @pytest.fixture
 def pool(counter_path):
     pool = ShardPool(
-        create_summer, lambda _: create_task([], int(counter_path.read_text())).store, 3
+        create_accumulator, lambda _: create_task([], int(counter_path.read_text())).store, 3
     )
     yield pool
     for connection in pool._connections:
@@ -161,7 +161,7 @@ def test_directory_is_unlocked_once_shards_that_are_still_starting_have_been_kil
     monkeypatch.setattr(shards, "isolate_forked_child", lambda _: time.sleep(60))
     for _ in range(20):
         with lock_directory(tmp_path):
-            pool = ShardPool(create_summer, lambda _: create_task([]).store, 2)
+            pool = ShardPool(create_accumulator, lambda _: create_task([]).store, 2)
             pool.kill_processes()
         states = [psutil.Process(process_id).status() for process_id in pool.process_ids]
         lock_directory(tmp_path).release()

@@ -134,7 +134,7 @@ def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_co
         design = np.empty((diaries.trip_count, 700), np.uint8)
         return SimpleNamespace(compute_vectors=compute_vectors, design=design)
 
-    def create_summer(_job, diaries):
+    def create_accumulator(_job, diaries):
         return PaddedSource(create_source, diaries, 2**16, 1, limited_context, b"fit").sum_slices
 
     def is_answered(job_id):
@@ -142,7 +142,7 @@ def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_co
             return bool(list(summers.sum_slices(create_task([1], job_id=job_id))))
         return False
 
-    summers = JobSummers(create_summer)
+    summers = JobSummers(create_accumulator)
     for job_id in "abc":
         summers._get_job(create_task([1], job_id=job_id))
     for _ in range(2):
@@ -159,7 +159,7 @@ def create_submitted_task(job_id, time_ms, trip_bytes):
 
 @pytest.fixture
 def sized_summers(limited_context):
-    def create_summer(job, diaries):
+    def create_accumulator(job, diaries):
         def create_source(diaries):
             return SimpleNamespace(
                 compute_vectors=lambda _plan, rows: np.ones((len(rows), 1)),
@@ -168,7 +168,7 @@ def sized_summers(limited_context):
 
         return PaddedSource(create_source, diaries, 2**16, 1, limited_context).sum_slices
 
-    return JobSummers(create_summer)
+    return JobSummers(create_accumulator)
 
 
 @pytest.mark.parametrize("is_in_query", [False, True])

@@ -1,4 +1,4 @@
-"""A disk without a lease takes one from its log, so that its old images need a vouch."""
+"""A disk without a lease takes one from its log, so that its old images need a forced recovery."""
 
 import contextlib
 import datetime
@@ -55,7 +55,7 @@ def test_old_disk_from_before_the_first_start_is_founded_only_once(tmp_path):
     consortium.issue_credentials(Role.ADMINISTRATOR, "admin", tmp_path / "admin")
     options = "--config", tmp_path / "admin" / "client.toml", "--json"
 
-    def read_settled_report():
+    def read_stable_report():
         output = run_command("status", *options).stdout
         report = output and json.loads(output)["operators"][0]["report"]
         return report and report["recovery_detail"] != "starting" and report
@@ -65,7 +65,7 @@ def test_old_disk_from_before_the_first_start_is_founded_only_once(tmp_path):
         command = format_command("choiceledger", "operator", "run", directory)
         with subprocess.Popen(command) as process:
             try:
-                detail = wait_until(read_settled_report)["recovery_detail"]
+                detail = wait_until(read_stable_report)["recovery_detail"]
                 assert "no leader for over 24 h" in detail and "operator found`" in detail
                 yield
             finally:

@@ -30,7 +30,7 @@ JOB_PAYLOAD = encode_entry(
 )
 
 
-def create_worst_case_summer(job, diaries):
+def create_worst_case_accumulator(job, diaries):
     """Treat each diary as the resident's vector, as if the researcher could choose any model."""
     source = SimpleNamespace(compute_vectors=lambda plan, rows: diaries[rows])
     return lambda *arguments: [sum_vectors_with_checksum(source, *arguments)]
@@ -81,7 +81,7 @@ def test_noise_of_the_honest_nodes_covers_the_charge(answering_count):
     """Of 10 nodes, 2 may drop out in mid-query and 2 reveal their noise."""
     rho_units, word_count = 10**6, 16384
     task = create_task(np.zeros((0, word_count)), [], rho_units, 8, 2)
-    scorer = Scorer(create_worst_case_summer, sample_checked_noise)
+    scorer = Scorer(create_worst_case_accumulator, sample_checked_noise)
     honest_noise = sum(compute_answer(scorer, task) for _ in range(answering_count - 2))
     required_variance = (2 * QUANTIZED_NORM) ** 2 / (2 * rho_units * RHO_UNIT)
     tolerance = 5.5 * math.sqrt(2 / word_count)
@@ -110,7 +110,7 @@ class DifferencingAttack:
 
     def _run_job(self, sign, sample):
         vectors = np.array([[sign * 1e9], [0.25], [-0.75]])
-        scorer = Scorer(create_worst_case_summer, sample)
+        scorer = Scorer(create_worst_case_accumulator, sample)
         tasks = [
             create_task(vectors, rows, self.budget // self.QUERY_COUNT)
             for rows in ([0, 1, 2], [1, 2])

@@ -55,7 +55,7 @@ def compute_imbalance(absent_indices, percents, undetected_indices=()):
     return measure_imbalance(counts, percents, has_answered, calibration, outage_percent=5)
 
 
-def test_complete_fleet_has_no_imbalance():
+def test_complete_consortium_has_no_imbalance():
     imbalance = compute_imbalance([], PERCENTS)
     assert (imbalance.node_scale, imbalance.outage_share) == (0, 0)
 

@@ -113,7 +113,7 @@ class MergeResult(msgspec.Struct, frozen=True):
 
 
 class ForcedRecoveryQuery(msgspec.Struct, frozen=True):
-    """number orders the vouch, and is the same at every operator. With 0, each uses its clock.
+    """number orders the recovery, and is the same at every operator. With 0, each uses its clock.
 
     It is in the query string, which operators of earlier releases ignore.
     """

@@ -150,7 +150,7 @@ def assess_health(observation: Observation) -> Health:
     return Health(state, problems, stoppable_names)
 
 
-def _list_job_finishers(observation: Observation) -> list[str]:
+def _list_required_operators(observation: Observation) -> list[str]:
     """Return the operators that the active jobs need, if an earlier release has accepted those."""
     states = "running", "stalled", "paused", "queued"
     if not any(map(observation.job_counts.get, states)):
@@ -160,7 +160,7 @@ def _list_job_finishers(observation: Observation) -> list[str]:
 
 
 def _can_stop(observation: Observation, name: str) -> bool:
-    if _list_job_finishers(observation) == [name]:
+    if _list_required_operators(observation) == [name]:
         return False
     links = observation.links
     other_names = [each for each in observation.list_operators(OperatorState.READY) if each != name]
@@ -276,10 +276,10 @@ def _find_outdated_processes(observation: Observation) -> Iterator[Problem]:
     names = list(observation.outdated_names)
     if observation.outdated_node_count:
         names.append(_format_count(observation.outdated_node_count, "data node"))
-    if finishers := ", ".join(_list_job_finishers(observation)):
+    if required_names := ", ".join(_list_required_operators(observation)):
         yield Problem(
             "upgrade_waits_for_jobs",
-            f"Releases are mixed, and only {finishers} can finish the active jobs.",
+            f"Releases are mixed, and only {required_names} can finish the active jobs.",
             "Let the jobs end, or cancel them, before you upgrade the last of those operators.",
         )
     if names:

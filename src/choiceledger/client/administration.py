@@ -182,7 +182,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
             ) from error
 
     def merge_histories(self, histories: Iterable[ResidentHistory]) -> api.MergeResult:
-        """Add the rule changes and charges that a vouch has lost. It is safe to repeat."""
+        """Add the rule changes and charges that a forced recovery lost. It is idempotent."""
         results = [
             self._request("POST", api.HISTORIES_PATH, api.MergeResult, api.HistoryBatch(batch))
             for batch in batch_histories(histories)

@@ -188,9 +188,9 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         except ApiError as error:
             if request.is_final(error) or not any(each.may_have_effect for each in failures):
                 raise
-            return self._settle_write(request, error, retry_seconds)
+            return self._resolve_write(request, error, retry_seconds)
 
-    def _settle_write(self, request: _Request, rejection: ApiError, retry_seconds: float) -> bytes:
+    def _resolve_write(self, request: _Request, rejection: ApiError, retry_seconds: float) -> bytes:
         """Raise rejection once no copy can take effect, or return the response if one has."""
         has_taken_effect = True
         # A revoked credential cannot withdraw, and a copy may have preceded the revocation.

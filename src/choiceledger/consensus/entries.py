@@ -21,7 +21,7 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Membership(msgspec.Struct, frozen=True, array_like=True):
-    """The set of operators. Every change or vouch increases epoch.
+    """The set of operators. Every change or forced recovery increases epoch.
 
     recovery_count is the number of the latest forced recovery, or 0. It can skip values.
     """

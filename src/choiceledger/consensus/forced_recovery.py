@@ -1,12 +1,13 @@
-"""The number of a vouch, and the terms that follow it.
+"""The number of a forced recovery, and the terms that follow it.
 
-A vouch must outrank every earlier one, including those that a restored backup has never seen. Its
-number is therefore a time in seconds, or the successor of the highest known number if that is
-greater. It starts a range of TERMS_PER_RECOVERY terms, so Raft's comparison of terms orders the
-ledgers, even if the vouched disks have forgotten some terms.
+A forced recovery must outrank every earlier one, including those that a restored backup has never
+seen. Its number is therefore a time in seconds, or the successor of the highest known number if
+that is greater. It starts a range of TERMS_PER_RECOVERY terms, so Raft's comparison of terms orders
+the ledgers, even if the recovered disks have forgotten some terms.
 
-The upper half of the range is for a vouch that relies on restored backups. The term is durable and
-reaches every later leader, so the first entry after the vouch records that too.
+The upper half of the range is for a forced recovery that relies on restored backups. The term is
+durable and reaches every later leader, so the first entry after the forced recovery records that
+too.
 """
 
 TERMS_PER_RECOVERY = 10**9
@@ -22,7 +23,7 @@ def compute_recovery_number(time_ms: int, known_number: int) -> int:
 
 
 def get_recovery_number(term: int) -> int:
-    """Return the number of the latest vouch up to term, or 0."""
+    """Return the number of the latest forced recovery up to term, or 0."""
     return term // TERMS_PER_RECOVERY
 
 
@@ -31,5 +32,5 @@ def compute_first_term(recovery_number: int, is_restored: bool) -> int:
 
 
 def is_restored_term(term: int) -> bool:
-    """Return whether the latest vouch up to term relied on restored backups."""
+    """Return whether the latest forced recovery up to term relied on restored backups."""
     return term % TERMS_PER_RECOVERY >= _RESTORED_TERM_OFFSET

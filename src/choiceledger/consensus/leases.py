@@ -2,11 +2,12 @@
 
 No message tells those images from the disks that they were copied from, but the time does. A disk
 holds a lease, which its operator renews while it has all that a leader has committed. Operators
-recover from one another without a vouch only until most of their leases have ended. In turn, no
-change makes an earlier membership a minority until all its leases have ended.
+recover from one another without a forced recovery only until most of their leases have ended. In
+turn, no change makes an earlier membership a minority until all its leases have ended.
 
-So a membership that can recover without a vouch overlaps every present majority. If all its disks
-are old, at least half of the present operators have lost data, which is outside the fault model.
+So a membership that can recover without a forced recovery overlaps every present majority. If all
+its disks are old, at least half of the present operators have lost data, which is outside the fault
+model.
 """
 
 import itertools

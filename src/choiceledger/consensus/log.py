@@ -145,7 +145,7 @@ class Log:
         return is_equal
 
     def _require_replaceable(self, entry: LogEntry) -> None:
-        """After a vouch for backups, any entry may be the only copy of a confirmed one."""
+        """After a forced recovery of backups, any entry may be the only copy of a confirmed one."""
         if (
             entry.index <= self.last_index
             and is_restored_term(entry.term)

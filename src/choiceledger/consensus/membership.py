@@ -1,4 +1,4 @@
-"""Quorum arithmetic and the rules for changing or vouching for a membership."""
+"""Quorum arithmetic and the rules for changing a membership or forcing a recovery."""
 
 import itertools
 from collections.abc import Collection, Mapping, Sequence
@@ -11,7 +11,7 @@ Links = Mapping[str, Collection[str]]
 
 
 class MembershipError(ChoiceLedgerError):
-    """A membership change or a vouch is invalid, or cannot be made at present."""
+    """A membership change or a forced recovery is invalid, or cannot be made at present."""
 
 
 def get_majority_size(membership: Membership) -> int:

@@ -74,7 +74,7 @@ class ReadReply(_Body, frozen=True):
 class RecoveryRequest(_Body, frozen=True):
     """Announces the sender's incarnation, which is in the enclosing Message."""
 
-    survey_round: int = 0
+    poll_round: int = 0
 
 
 class RecoveryReport(_Body, frozen=True):
@@ -88,7 +88,7 @@ class RecoveryReport(_Body, frozen=True):
     position: LogPosition
     last_hash: bytes
     membership: Membership | None
-    survey_round: int = 0
+    poll_round: int = 0
     is_stale: bool = False
     commit_index: int = 0
     has_lease_expired: bool | None = True

@@ -5,7 +5,7 @@
    announcement above that one.
 2. Quorum. Against the membership of the most advanced log seen, the reports must come from a
    majority's worth of other, recovered operators, or from all the others, or from every operator
-   that an administrator vouched for. Reports from all the others count only in a second round,
+   that a forced recovery names. Reports from all the others count only in a second round,
    begun after the first was complete, with no new incarnation since: otherwise an entry could
    move to an operator that has reported, and be lost by one that has yet to report. They do not
    count if a disk is known to be stale, or if most leases have expired (see `leases`), because
@@ -90,8 +90,8 @@ class Recovery:
         self._recovery_number = 0
         self._recovery_deadline_ms = 0.0
         self._fetch: _Fetch | None = None
-        self._next_survey_ms = 0.0
-        self._survey_round = 0
+        self._next_poll_ms = 0.0
+        self._poll_round = 0
         self._is_confirming = False
         self._learn_members(state.log.membership)
         state.start_incarnation()
@@ -102,8 +102,8 @@ class Recovery:
             if now_ms < self._fetch.deadline_ms:
                 return
             self._fetch = None
-        if now_ms >= self._next_survey_ms:
-            self._next_survey_ms = now_ms + HEARTBEAT_INTERVAL_MS
+        if now_ms >= self._next_poll_ms:
+            self._next_poll_ms = now_ms + HEARTBEAT_INTERVAL_MS
             for name in list(self._reports):
                 if now_ms - self._report_times_ms[name] >= RECOVERY_TIMEOUT_MS:
                     self.discard_report(name)
@@ -116,7 +116,7 @@ class Recovery:
         self._reports.clear()
         self._is_confirming = False
         self._fetch = None
-        self._next_survey_ms = 0.0
+        self._next_poll_ms = 0.0
 
     def add_contact(self, name: str) -> None:
         """Survey name too. An old disk may know none of the present operators."""
@@ -160,7 +160,7 @@ class Recovery:
         return True
 
     def handle_report(self, sender_name: str, report: RecoveryReport) -> None:
-        if self._fetch is None and report.survey_round == self._survey_round:
+        if self._fetch is None and report.poll_round == self._poll_round:
             self._reports[sender_name] = report
             self._report_times_ms[sender_name] = self._state.clock.elapsed_ms
             self._learn_members(report.membership)
@@ -181,7 +181,7 @@ class Recovery:
             self._request_entries(fetch)
             return
         fetch.next_index += len(reply.entries)
-        if self.minimum_term:  # A vouch outlasts the copy that it has started.
+        if self.minimum_term:  # A forced recovery outlasts the copy that it has started.
             self._recovery_deadline_ms = self._state.clock.elapsed_ms + FORCED_RECOVERY_TIMEOUT_MS
         fetch.deadline_ms = self._state.clock.elapsed_ms + RECOVERY_TIMEOUT_MS
         if fetch.next_index > fetch.target.position.last_index:
@@ -276,16 +276,16 @@ class Recovery:
         )
 
     def _start_confirmation(self) -> None:
-        # The first round's reports stay until they expire. Without them, a vouched quorum that
+        # The first round's reports stay until they expire. Without them, a recovered quorum that
         # answers first would complete the recovery and ignore another operator's longer log.
-        self._survey_round += 1
+        self._poll_round += 1
         self._is_confirming = True
         self._request_reports()
 
     def _request_reports(self) -> None:
         for name in self._contact_names:
             if name != self._state.name:
-                self._state.queue_message(name, RecoveryRequest(self._survey_round))
+                self._state.queue_message(name, RecoveryRequest(self._poll_round))
 
     def _has_every_report(self, reports: dict[str, RecoveryReport], membership: Membership) -> bool:
         # An empty log is known to have lost everything, and a majority of them may have been the
@@ -316,7 +316,7 @@ class Recovery:
         if number == membership.recovery_count > 0 and any(
             report.is_recovered and report.membership == membership for report in reports.values()
         ):
-            return 0  # The other survivors have recorded this vouch already.
+            return 0  # The other survivors have recorded this forced recovery already.
         intact_names = [name for name, r in reports.items() if r.membership and not r.is_stale]
         is_pending = get_recovery_number(term) > membership.recovery_count
         is_restored = not is_majority(intact_names, membership) or (
@@ -327,7 +327,7 @@ class Recovery:
 
     def _has_every_confirmation(self, membership: Membership) -> bool:
         return all(
-            report.survey_round == self._survey_round
+            report.poll_round == self._poll_round
             for name, report in self._reports.items()
             if name in membership.names
         )
@@ -350,14 +350,14 @@ class Recovery:
         self._state.queue_message(fetch.source_name, request)
 
 
-def create_report(state: ReplicaState, is_recovered: bool, survey_round: int = 0) -> RecoveryReport:
+def create_report(state: ReplicaState, is_recovered: bool, poll_round: int = 0) -> RecoveryReport:
     log = state.log
     return RecoveryReport(
         is_recovered,
         log.position,
         log.last_hash,
         log.membership,
-        survey_round,
+        poll_round,
         state.is_stale,
         log.commit_index,
         state.lease.has_expired,
@@ -367,7 +367,7 @@ def create_report(state: ReplicaState, is_recovered: bool, survey_round: int = 0
 def _list_needed_empty_logs(
     names: Collection[str], reports: dict[str, RecoveryReport], membership: Membership
 ) -> list[str]:
-    """A vouch for every member needs as few logs as a recovery from all the others does."""
+    """A forced recovery of every member needs as few logs as a recovery from all the others."""
     empty_names = sorted(n for n in names if n in reports and reports[n].membership is None)
     is_complete = set(membership.names) <= set(names)
     return [] if is_complete and not is_majority(empty_names, membership) else empty_names

@@ -189,7 +189,8 @@ class Replica:
         """Let recovery trust the disks of names, a majority, or raise MembershipError.
 
         Each recovering operator needs its own call, with the same minimum_number, which must exceed
-        that of every earlier vouch that the disks lack. A recovered one has nothing to do.
+        that of every earlier forced recovery that the disks lack. A recovered one has nothing to
+        do.
         """
         if self._recovery:
             self._recovery.force_recovery(names, minimum_number)
@@ -258,7 +259,7 @@ class Replica:
         if isinstance(body, RecoveryRequest):
             # A superseded sender is answered too, which tells it the incarnation to exceed.
             is_recovered = self._recovery is None or self._recovery.was_recovered
-            state.queue_message(sender_name, create_report(state, is_recovered, body.survey_round))
+            state.queue_message(sender_name, create_report(state, is_recovered, body.poll_round))
         elif message.incarnations.get(sender_name) != state.incarnations.get(sender_name):
             return
         elif isinstance(body, FetchRequest):

@@ -17,7 +17,8 @@ RECOVERY_TIMEOUT_MS = 1500
 # How long operators that have all restarted wait before they recover from one another. An operator
 # that their disks have forgotten redials within this time, and reveals a later membership.
 UNKNOWN_OPERATOR_TIMEOUT_MS = 3000
-# A vouch whose operators have not all reported by then lapses, so that it cannot act much later.
+# A forced recovery whose operators have not all reported by then lapses, so that it cannot act much
+# later.
 FORCED_RECOVERY_TIMEOUT_MS = 10_000
 MAX_CLOCK_STEP_MS = 100
 # How long a new commit index waits for another write to carry it to the disk.

@@ -4,7 +4,7 @@ import msgspec
 
 
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
-    """A ledger extends a checkpoint if it has hash at index, or has been vouched for since."""
+    """A ledger extends a checkpoint if it has hash at index, or has had a forced recovery since."""
 
     index: int
     hash: bytes

@@ -62,8 +62,10 @@ class LedgerState:
         request_indices: by resident key, then by action and request_id, where each took effect.
         known_purposes, known_institutions: those of enrolments and jobs, by case-folded name.
         decision_digest: covers each rejection, count of eligible residents and total of charges.
-        skipped_recovery_number_count: the numbers below the latest vouch's that no vouch here has.
-        rollback_recovery_number: that of the latest vouch when the jobs were last held, or 0.
+        skipped_recovery_number_count: the numbers below the latest forced recovery's that no forced
+            recovery here has.
+        rollback_recovery_number: that of the latest forced recovery when the jobs were last held,
+            or 0.
         narrowed_columns: those in which diaries that were imported earlier may lack a valid value.
         scanned_row_count: the resident count, summed over the entries whose time grows with it.
     """
@@ -110,7 +112,7 @@ class LedgerState:
 
     @property
     def recovery_count(self) -> int:
-        """How many vouches the log records."""
+        """How many forced recoveries the log records."""
         return self.membership.recovery_count - self.skipped_recovery_number_count
 
     def apply_entry(self, log_entry: LogEntry) -> Outcome:
@@ -389,7 +391,7 @@ class LedgerState:
             self._hold_jobs(number)
 
     def _record_rollback(self) -> None:
-        """One vouch holds the jobs once, so that a late node cannot undo `job continue`."""
+        """Hold the jobs once for each recovery, so that a late node cannot undo `job continue`."""
         if not 0 < self.rollback_recovery_number == self.membership.recovery_count:
             self._hold_jobs(self.membership.recovery_count)
 

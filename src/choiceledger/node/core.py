@@ -21,7 +21,7 @@ from choiceledger.ledger.cohorts import compute_cohort_checksum, compute_session
 from choiceledger.ledger.entries import JobSubmitted, QueryOpened, decode_entry
 from choiceledger.ledger.faults import FaultKind, describe_fault
 from choiceledger.ledger.residents.history_copies import HistoryCopy
-from choiceledger.node.history_keeper import HistoryKeeper
+from choiceledger.node.history_replica import HistoryReplica
 from choiceledger.node.presence import PresenceHistory, PresenceRecord
 from choiceledger.node.repeats import RepeatCache, Selection
 from choiceledger.node.scoring.scorer import ScoringTask
@@ -96,7 +96,7 @@ class NodeCore:
         history_copy: HistoryCopy | None = None,
     ) -> None:
         history_copy = history_copy or HistoryCopy(signer.genesis_hash)
-        self.histories = HistoryKeeper(history_copy, send, random_bytes)
+        self.histories = HistoryReplica(history_copy, send, random_bytes)
         self.sync = LedgerSync(name, signer, store, checkpoint, self.histories, send, random_bytes)
         self.active_job_ids: tuple[str, ...] = ()
         self.import_counter = store.import_counter

@@ -12,7 +12,7 @@ from choiceledger.ledger.residents.history_copies import (
     decode_history_copy,
     encode_history_copy,
 )
-from choiceledger.node.history_keeper import HistoryKeeper
+from choiceledger.node.history_replica import HistoryReplica
 from choiceledger.transport.files import write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -40,7 +40,7 @@ class HistoryFile:
             logger.error("Replacing %s with the ledger's records, because %s", self._path, error)
             return None
 
-    def start_write(self, keeper: HistoryKeeper, now_ms: float) -> None:
+    def start_write(self, keeper: HistoryReplica, now_ms: float) -> None:
         """Start to save the copy if it has changed, unless a write is in progress."""
         if self._write and self._write.done():
             if error := self._write.exception():
@@ -51,7 +51,7 @@ class HistoryFile:
             self._saved_revision, content = keeper.revision, encode_history_copy(keeper.copy)
             self._write = _get_executor().submit(write_file_atomically, self._path, content)
 
-    def flush_copy(self, keeper: HistoryKeeper) -> None:
+    def flush_copy(self, keeper: HistoryReplica) -> None:
         """Wait for the write in progress, and for one more if the copy has changed since."""
         for _ in range(2):
             self.start_write(keeper, self._retry_ms)

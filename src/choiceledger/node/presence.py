@@ -56,7 +56,7 @@ class PresenceHistory:
         self._record = record or PresenceRecord(1)
         self._resident_ids = list(self._record.offline_counts)
         self._offline_counts = np.array(list(self._record.offline_counts.values()))
-        self._heard_ms = -math.inf
+        self._last_message_ms = -math.inf
 
     @property
     def absence_percent(self) -> int:
@@ -88,8 +88,8 @@ class PresenceHistory:
             previous = PresenceTally()
         elif tally.sequence_number <= previous.sequence_number:
             return
-        is_on_time = _MIN_GAP_MS < now_ms - self._heard_ms < _MAX_GAP_MS
-        record.term, record.tally, self._heard_ms = term, tally, now_ms
+        is_on_time = _MIN_GAP_MS < now_ms - self._last_message_ms < _MAX_GAP_MS
+        record.term, record.tally, self._last_message_ms = term, tally, now_ms
         if (sample_count := tally.sample_count - previous.sample_count) <= 0:
             return
         record.absent_count += sample_count

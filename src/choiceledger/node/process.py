@@ -136,7 +136,7 @@ class _NodeDriver:
         self._note_recorded_erasures()
         self._agreement = AgreementMonitor()
         scorer = Scorer(
-            self._create_summer, sample_checked_noise, shards, self._agreement.record_sum
+            self._create_accumulator, sample_checked_noise, shards, self._agreement.record_sum
         )
         self.worker = ScoringWorker(
             self._core,
@@ -206,7 +206,8 @@ class _NodeDriver:
         if self._core.receive(message, now_ms):
             self.worker.notify_change()
         self._history_file.start_write(self._core.histories, now_ms)
-        # After a vouch, the stored checkpoint shows that the disks lack a later leader's entries.
+        # After a forced recovery, the stored checkpoint shows that the disks lack a later leader's
+        # entries.
         if (readiness := self._core.sync.readiness) and readiness.view_id != self._saved_view_id:
             self._saved_view_id = readiness.view_id
             self._save_checkpoint()
@@ -333,8 +334,8 @@ class _NodeDriver:
         del diaries  # A shard would keep its copy even after an erasure.
         if shard_count == 1 and (not self._fixed_capacity or sys.platform != "linux"):
             return None
-        create_summer = functools.partial(self._create_summer, shard_count=shard_count)
-        return ShardPool(create_summer, self._find_snapshot, shard_count, warm_up_thread)
+        create_accumulator = functools.partial(self._create_accumulator, shard_count=shard_count)
+        return ShardPool(create_accumulator, self._find_snapshot, shard_count, warm_up_thread)
 
     def _load_current_store(self) -> StoreSnapshot:
         snapshot = self._load_snapshot(self._store)
@@ -359,7 +360,7 @@ class _NodeDriver:
             )
         return snapshot
 
-    def _create_summer(
+    def _create_accumulator(
         self, job: JobSubmitted, diaries: Diaries, shard_count: int = 1
     ) -> SliceAccumulator:
         check_known_answers(decode_task(job.task))

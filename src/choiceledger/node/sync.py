@@ -1,8 +1,9 @@
 """Brings the ledger's record of this node up to date, one statement at a time.
 
 Each reply from the leader shows the record, and the node sends the first statement that is still
-missing: its certificate, what a vouch may have lost, its erasures, its import counter, moved and
-new residents, lost stores, then a session. With none missing, the node is ready for that view.
+missing: its certificate, what a forced recovery may have lost, its erasures, its import counter,
+moved and new residents, lost stores, then a session. With none missing, the node is ready for that
+view.
 """
 
 import logging
@@ -20,7 +21,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.jobs.diary_versions import RetainedVersion
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.node.history_keeper import HistoryKeeper
+from choiceledger.node.history_replica import HistoryReplica
 from choiceledger.node.roster_plan import ON_OTHER_NODE, RosterPlan, RosterPlanner
 from choiceledger.node.store.diary_store import StoreSnapshot
 from choiceledger.node.store.store_file import OUTDATED_STORE_REMEDY, descends_from
@@ -131,7 +132,7 @@ class LedgerSync:
         signer: Signer,
         store: StoreSnapshot,
         checkpoint: Checkpoint | None,
-        histories: HistoryKeeper,
+        histories: HistoryReplica,
         send: Callable[[SyncRequest], None],
         random_bytes: Callable[[int], bytes],
     ) -> None:
@@ -307,7 +308,8 @@ class LedgerSync:
         if self._planner.lookup:
             return self._planner.lookup
         plan = self._planner.plan
-        # An import would give a namesake's diary the roster's key, and so hide whose it is.
+        # An import would give the roster's key to another person with that identifier, and so hide
+        # whose it is.
         roster = [each for each in self._roster if each[0] not in plan.conflicting_ids]
         self.enrolled_keys.update((name, key) for name, _, key in roster)
         statement: entries.NodeStatement | None = None

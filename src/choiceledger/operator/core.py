@@ -24,7 +24,7 @@ from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.commands import CommandRouter
 from choiceledger.operator.divergence import DivergenceMonitor
 from choiceledger.operator.handover import Handover, TimedStorage
-from choiceledger.operator.keys import KeyKeeper, KeyStore
+from choiceledger.operator.keys import KeyManager, KeyStore
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
 from choiceledger.operator.messages import (
     ArchiveReply,
@@ -129,7 +129,9 @@ class OperatorCore:
         self._commands = CommandRouter(
             self.ledger, self.peers, self._send_to_operator, random.randbytes
         )
-        self._keys = KeyKeeper(self.ledger, self._commands, environment.key_store, random.randbytes)
+        self._keys = KeyManager(
+            self.ledger, self._commands, environment.key_store, random.randbytes
+        )
         self._shares = ShareHolder(
             self.ledger, self._keys, environment.workers[WorkerKind.MASK], self._send_to_operator
         )
@@ -335,7 +337,7 @@ class OperatorCore:
         self.replica.lease.merge_epoch_times({k: v for k, v in times_ms.items() if k <= last_epoch})
 
     def _handle_revocation_notice(self, sender_name: str, notice: RevocationNotice) -> None:
-        # A sender that is not ahead may hold a ledger that a vouch has abandoned.
+        # A sender that is not ahead may hold a ledger that a forced recovery has abandoned.
         membership = self.replica.membership
         if (
             membership is None

@@ -79,11 +79,11 @@ class Handover:
         self.condition, self.resigned_term = Condition(), 0
         self._ledger, self._peers, self._storage = ledger, peers, storage
         self._due_ms = -math.inf
-        self._relay_heard_ms: dict[str, float] = {}
+        self._relay_message_ms: dict[str, float] = {}
         self._impaired_ms = math.inf
 
     def record_relay(self, name: str) -> None:
-        self._relay_heard_ms[name] = self._ledger.now_ms
+        self._relay_message_ms[name] = self._ledger.now_ms
 
     def get_impairments(self) -> dict[str, str]:
         conditions = self._peers.get_conditions() | {self._ledger.replica.name: self.condition}
@@ -117,12 +117,12 @@ class Handover:
 
     def _update_condition(self, others: Collection[Condition]) -> None:
         now_ms, write_ms = self._ledger.now_ms, self._storage.compute_write_ms()
-        heard_ms = self._relay_heard_ms.values()
-        relay_count = sum(now_ms < each + _RELAY_TIMEOUT_MS for each in heard_ms)
+        last_message_ms = self._relay_message_ms.values()
+        relay_count = sum(now_ms < each + _RELAY_TIMEOUT_MS for each in last_message_ms)
         impairment = _find_impairment(relay_count, write_ms, others)
         self._impaired_ms = min(self._impaired_ms, now_ms) if impairment else math.inf
-        is_lasting = now_ms >= self._impaired_ms + _IMPAIRMENT_DELAY_MS
-        self.condition = Condition(relay_count, write_ms, impairment if is_lasting else "")
+        is_persistent = now_ms >= self._impaired_ms + _IMPAIRMENT_DELAY_MS
+        self.condition = Condition(relay_count, write_ms, impairment if is_persistent else "")
 
 
 def _find_impairment(relay_count: int, write_ms: int, others: Collection[Condition]) -> str:

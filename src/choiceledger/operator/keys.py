@@ -28,7 +28,7 @@ class KeyStore(Protocol):
         """Durably replace the stored key, erasing the previous one."""
 
 
-class KeyKeeper:
+class KeyManager:
     """Keeps the ledger's key for this operator equal to the one that the operator holds."""
 
     def __init__(
@@ -62,7 +62,7 @@ class KeyKeeper:
             self._replace_key(None)
 
     def _needs_new_key(self) -> bool:
-        """The old key stays until a query that has outlasted a vouch is unmasked."""
+        """The old key stays until a query that has outlasted a forced recovery is unmasked."""
         jobs, name = self._ledger.state.jobs, self._ledger.replica.name
         needed_keys = (
             job.query.operator_keys.get(name)

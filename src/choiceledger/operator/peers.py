@@ -27,19 +27,19 @@ class PeerMonitor:
         self._readings: dict[str, _Reading] = {}
         # These outlast a link.
         self._last_readings: dict[str, _Reading] = {}
-        self._last_time_ms, self._settled_ms = read_wall_clock_ms(), ledger.now_ms
+        self._last_time_ms, self._stable_ms = read_wall_clock_ms(), ledger.now_ms
 
     def detect_clock_jump(self) -> None:
         """Call this at every tick."""
         time_ms = self._read_wall_clock_ms()
         if time_ms - self._last_time_ms > MAX_CLOCK_DIFFERENCE_MS:
-            self._settled_ms = self._ledger.now_ms + _PEER_TIMEOUT_MS
+            self._stable_ms = self._ledger.now_ms + _PEER_TIMEOUT_MS
         self._last_time_ms = time_ms
 
-    def has_settled_readings(self) -> bool:
+    def has_stable_readings(self) -> bool:
         """Just after a pause or a suspension, heartbeats from before it pass for fresh ones."""
         self.detect_clock_jump()
-        return self._ledger.now_ms >= self._settled_ms
+        return self._ledger.now_ms >= self._stable_ms
 
     def record_heartbeat(self, name: str, heartbeat: PeerHeartbeat) -> None:
         self._readings[name] = self._last_readings[name] = _Reading(self._ledger.now_ms, heartbeat)

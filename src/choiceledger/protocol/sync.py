@@ -161,7 +161,7 @@ class HistoryPage(WireMessage, frozen=True):
 
     Attributes:
         resident_indices: a Roaring bitmap of those residents.
-        charges: by vouch number, their spending as little-endian int64, unless the node has it.
+        charges: by recovery number, their spending as little-endian int64, unless the node has it.
         changes: the histories, without charges, of those whose rule changed after known_index.
     """
 

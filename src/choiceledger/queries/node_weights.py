@@ -30,7 +30,7 @@ _MIN_COMPARED_COUNT = round(1.1 * MINIMUM_RESIDENT_COUNT)
 
 
 class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
-    """The leader's input to the weights of one query. The default is for a complete fleet.
+    """The leader's input to the weights of one query. The default is for a complete consortium.
 
     Attributes:
         present_share: the share of the eligible residents who are on present nodes.

@@ -59,7 +59,7 @@ _COMMON_CAUSE_WINDOW_MS = 3_600_000
 class _Node:
     """session_index is 0 unless the node is ready in the current view."""
 
-    heard_ms: float
+    last_message_ms: float
     sent_ms: float
     session_index: int = 0
     query_version: int = QUERY_VERSION
@@ -89,14 +89,14 @@ class RelayCore:
         self._set_mirrored = set_mirrored
         self._clock = RunningClock(now_ms)
         self._nodes: dict[str, _Node] = {}
-        self._disconnected_heard_ms: dict[str, float] = {}
+        self._disconnected_message_ms: dict[str, float] = {}
         self._view = _NO_VIEW
         # The nodes that were ready in an earlier view, and have yet to become ready in this one.
         self._returning_names: set[str] = set()
         self._has_regained_nodes = False
         self._leader_name: str | None = None
-        self._leader_heard_ms = 0.0
-        self._operator_heard_ms: dict[str, float] = {}
+        self._leader_message_ms = 0.0
+        self._operator_message_ms: dict[str, float] = {}
         self._status_due_ms = 0.0
         self._sync_window = SyncWindow()
         # The open queries by hash. A finished one stays, to answer a repeated batch.
@@ -112,16 +112,16 @@ class RelayCore:
 
     def connect_node(self, name: str) -> None:
         self.disconnect_node(name)
-        self._disconnected_heard_ms.pop(name, None)
+        self._disconnected_message_ms.pop(name, None)
         self._nodes[name] = _Node(self._clock.elapsed_ms, self._clock.elapsed_ms)
         self._send(name, self._view)
 
     def disconnect_node(self, name: str) -> None:
         if name in self._nodes:
             self._set_session(name, 0)
-            self._disconnected_heard_ms[name] = self._nodes.pop(name).heard_ms
-            if len(self._disconnected_heard_ms) > _MAX_DISCONNECTED_NODE_COUNT:
-                del self._disconnected_heard_ms[next(iter(self._disconnected_heard_ms))]
+            self._disconnected_message_ms[name] = self._nodes.pop(name).last_message_ms
+            if len(self._disconnected_message_ms) > _MAX_DISCONNECTED_NODE_COUNT:
+                del self._disconnected_message_ms[next(iter(self._disconnected_message_ms))]
 
     def disconnect_operator(self, name: str) -> None:
         if name == self._leader_name:
@@ -131,13 +131,13 @@ class RelayCore:
         node = self._nodes.get(name)
         if node is None:
             return
-        node.heard_ms = self._clock.elapsed_ms
+        node.last_message_ms = self._clock.elapsed_ms
         match message:
             case NodeAnswer():
                 self._handle_answer(name, message)
                 self._ping_if_due(name, node)
             case NodeHeartbeat():
-                node.timing.record_heartbeat(node.heard_ms)
+                node.timing.record_heartbeat(node.last_message_ms)
                 node.query_version, node.job_hashes = message.query_version, message.job_hashes
                 node.absence_percent = message.absence_percent
                 node.answers.work_size = message.work_size
@@ -148,7 +148,7 @@ class RelayCore:
                 self._set_session(name, message.session_index if is_current else 0)
                 self._ping_if_due(name, node)
             case Ping():
-                node.timing.record_round_trip(node.heard_ms - message.sent_ms)
+                node.timing.record_round_trip(node.last_message_ms - message.sent_ms)
                 self._set_mirrored(name, node.timing.needs_mirror)
             case HistoryRequest():
                 self._send_to_leader(replace(message, node_name=name))
@@ -161,7 +161,7 @@ class RelayCore:
                 self._forward_sync_requests()
 
     def receive_from_operator(self, name: str, message: OperatorToRelay) -> None:
-        self._operator_heard_ms[name] = self._clock.elapsed_ms
+        self._operator_message_ms[name] = self._clock.elapsed_ms
         if isinstance(message, OperatorList) and message.expects_ping:
             self._send_to_operator(name, Ping(self._clock.elapsed_ms))
         match message:
@@ -191,13 +191,13 @@ class RelayCore:
     def tick(self, now_ms: float) -> None:
         self.advance_clock(now_ms)
         elapsed_ms = self._clock.elapsed_ms
-        if not self._leader_name or elapsed_ms > self._leader_heard_ms + _LEADER_TIMEOUT_MS:
-            self._follow_leader(None, _NO_VIEW if self._hears_majority() else _ISOLATED_VIEW)
+        if not self._leader_name or elapsed_ms > self._leader_message_ms + _LEADER_TIMEOUT_MS:
+            self._follow_leader(None, _NO_VIEW if self._reaches_majority() else _ISOLATED_VIEW)
         # Without a leader, nodes keep the jobs of the last view.
         is_active = self._view.active_job_ids or not self._leader_name
         keepalive_ms = _ACTIVE_KEEPALIVE_INTERVAL_MS if is_active else _KEEPALIVE_INTERVAL_MS
         for name, node in self._nodes.items():
-            if node.session_index and elapsed_ms > node.heard_ms + NODE_TIMEOUT_MS:
+            if node.session_index and elapsed_ms > node.last_message_ms + NODE_TIMEOUT_MS:
                 self._set_session(name, 0)
             if elapsed_ms > node.sent_ms + keepalive_ms:
                 self._send_to_node(name, self._view)
@@ -249,14 +249,14 @@ class RelayCore:
         if not self._returning_names:
             self._has_regained_nodes, self._status_due_ms = True, 0
 
-    def _hears_majority(self) -> bool:
+    def _reaches_majority(self) -> bool:
         names = {member.name for member in self.members}
         oldest_ms = self._clock.elapsed_ms - _OPERATOR_TIMEOUT_MS
-        heard_count = sum(self._operator_heard_ms.get(name, 0) > oldest_ms for name in names)
-        return 2 * heard_count > len(names)
+        reachable_count = sum(self._operator_message_ms.get(name, 0) > oldest_ms for name in names)
+        return 2 * reachable_count > len(names)
 
     def _follow_leader(self, leader_name: str | None, view: View) -> None:
-        self._leader_name, self._leader_heard_ms = leader_name, self._clock.elapsed_ms
+        self._leader_name, self._leader_message_ms = leader_name, self._clock.elapsed_ms
         if view == self._view:
             return
         if view.view_id != self._view.view_id:
@@ -314,12 +314,12 @@ class RelayCore:
         }
 
     def _ping_if_due(self, name: str, node: _Node) -> None:
-        if not node.session_index or not node.timing.is_ping_due(node.heard_ms):
+        if not node.session_index or not node.timing.is_ping_due(node.last_message_ms):
             return
         # During a query, the reply's delay could show whether the node computes or pads.
         if not any(name in each.pending for each in self._aggregations.values()):
-            node.timing.pinged_ms = node.heard_ms
-            self._send(name, Ping(node.heard_ms))
+            node.timing.pinged_ms = node.last_message_ms
+            self._send(name, Ping(node.last_message_ms))
 
     def _discard_ended_queries(self) -> None:
         self._aggregations = {
@@ -344,7 +344,7 @@ class RelayCore:
     def _is_silent(self, name: str) -> bool:
         """A silent node stays ready until NODE_TIMEOUT_MS, so a mistake abandons no query."""
         node = self._nodes[name]
-        return self._clock.elapsed_ms > node.heard_ms + node.timing.silence_timeout_ms
+        return self._clock.elapsed_ms > node.last_message_ms + node.timing.silence_timeout_ms
 
     def _report_progress(self, aggregation: Aggregation) -> None:
         if progress := aggregation.take_progress(self._is_silent):
@@ -418,15 +418,18 @@ class RelayCore:
     def _send_status(self) -> None:
         now_ms, nodes = self._clock.elapsed_ms, self._nodes.items()
         self._status_due_ms = now_ms + _STATUS_INTERVAL_MS
-        unready_heard_ms = self._disconnected_heard_ms | {
-            name: node.heard_ms for name, node in nodes if not node.session_index
+        unready_message_ms = self._disconnected_message_ms | {
+            name: node.last_message_ms for name, node in nodes if not node.session_index
         }
         aggregations = self._aggregations.values()
         status = RelayStatus(
             self._view.view_id,
             tuple((name, node.session_index) for name, node in nodes if node.session_index),
             QUERY_VERSION,
-            tuple((name, int(now_ms - heard_ms)) for name, heard_ms in unready_heard_ms.items()),
+            tuple(
+                (name, int(now_ms - last_message_ms))
+                for name, last_message_ms in unready_message_ms.items()
+            ),
             tuple(name for name, node in nodes if node.query_version < self._view.query_version),
             {job_id: (*each.probes,) for job_id, each in self._stragglers.items() if each.probes},
             tuple(name for each in aggregations for name in each.list_lagging_nodes(now_ms)),

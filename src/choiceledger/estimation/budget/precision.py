@@ -6,7 +6,7 @@ from choiceledger.estimation.tuning import TUNING
 from choiceledger.privacy.units import RHO_UNIT
 
 # A budget this large (epsilon 72) protects nobody, so it is a request for the non-private result.
-_AMPLE_RHO_UNITS = 30 / RHO_UNIT
+_NON_PRIVATE_RHO_UNITS = 30 / RHO_UNIT
 
 
 @dataclass(frozen=True)
@@ -32,7 +32,7 @@ class Precision:
 
 
 def choose_precision(rho_units: int) -> Precision:
-    if rho_units < _AMPLE_RHO_UNITS:
+    if rho_units < _NON_PRIVATE_RHO_UNITS:
         return Precision(
             min_round_fraction=TUNING.min_round_fraction,
             noise_ratio=0.1,

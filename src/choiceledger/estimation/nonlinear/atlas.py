@@ -28,7 +28,7 @@ _MAX_REACHED_LOSS = 1e-15
 # In whitened units. Probes need this much room between a point and the edge of the surface.
 _MAX_MARGIN = 0.01
 # The fractions of the way to the anchor by which a point may retreat from that edge.
-_RETREAT_FRACTIONS = 0, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1
+_BACKTRACKING_FRACTIONS = 0, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1
 # Relative to its size, a value this near a bound is at the bound.
 _BOUND_TOLERANCE = 1e-6
 # Of the normalized tangents. Below it, float32 cannot tell the members apart.
@@ -294,7 +294,7 @@ class Atlas:
         self, problem: LeastSquares, values: FloatArray, *others: FloatArray
     ) -> FloatArray:
         """Return others, values, and shapes from there to the anchor, with solved outer members."""
-        chart, fractions = self.chart, np.array(_RETREAT_FRACTIONS)[:, None]
+        chart, fractions = self.chart, np.array(_BACKTRACKING_FRACTIONS)[:, None]
         sizes = np.abs(values) ** (1 - fractions) * np.abs(chart.anchor) ** fractions
         between = values + fractions * (chart.anchor - values)
         has_sign = np.sign(values) == np.sign(chart.anchor)

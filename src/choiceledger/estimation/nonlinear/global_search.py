@@ -36,7 +36,7 @@ from choiceledger.queries.radial_code import FloatArray
 # A rival's slope is at least this fraction of that of the search's own shape.
 _MIN_SLOPE_RATIO = 0.65
 # A rival's search starts before the fit has spent the first share, and costs about the second.
-_MAX_SPENT_SHARE, _RIVAL_SHARE = 0.5, 0.06
+_MAX_SPENT_SHARE, _RIVAL_BUDGET_FRACTION = 0.5, 0.06
 
 
 def search_surface(
@@ -143,11 +143,11 @@ def _search_rival(
     atlas.keep_patch(atlas.create_patch(start, axes @ axes.T))
     point = search.point.copy()
     point[atlas.indices] = atlas.chart.origin
-    max_share = session.spent_fraction + _RIVAL_SHARE
+    max_share = session.spent_fraction + _RIVAL_BUDGET_FRACTION
     if atlas.refined_basis:
         rival = SearchResult(point, search.basis)
         rival = yield from refine_shapes(
-            session, atlas, scales, rival, max_share + _RIVAL_SHARE / 2
+            session, atlas, scales, rival, max_share + _RIVAL_BUDGET_FRACTION / 2
         )
     else:
         rival_scales = replace(scales, start=point, basis=axes)

@@ -42,7 +42,7 @@ _SINGULAR_RATIO = 0.65
 # Fourth powers of contrasts and their derivatives stay finite.
 _MAX_VALUE = 1e60
 # Of the logarithm of a time, a cost or an income.
-_SPREAD = 0.75
+_LOG_STDDEV = 0.75
 # Reference values span these quantiles, so that they seldom exceed the diaries' own range.
 _QUANTILES = 0.02, 0.98
 # Those quantiles of twice the spread are about the extremes of some ten thousand trips.
@@ -64,7 +64,7 @@ class ColumnDistribution:
     limits: ColumnRange
     magnitude: FloatArray | float = 1.0
     uncertainty: float = 0.0
-    spread: FloatArray | float = _SPREAD
+    spread: FloatArray | float = _LOG_STDDEV
 
     def compute_values(self, quantiles: FloatArray) -> FloatArray:
         lower, upper = _get_limits(self.limits)

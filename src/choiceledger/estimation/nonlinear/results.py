@@ -33,7 +33,7 @@ _MAX_NORMAL_Z = 6.0
 _MAX_RIVAL_LOSS_RATIO = 1.5
 # The reference trips are not the diaries, so this fraction of a change outside the tangent plane
 # may really lie along any direction within it.
-_LEAKAGE = 0.25
+_FINITE_DIFFERENCE_BIAS = 0.25
 # In standard errors, for the derivatives of the delta method.
 _DIFFERENCE_STEP = 1e-3
 _NOTABLE_SKEW_FACTOR = 2
@@ -146,7 +146,7 @@ def _profile_members(
 
     def compute_factors(trials: FloatArray) -> FloatArray:
         distances = chart.measure_normal_distances(trials)
-        factors = (1 + _LEAKAGE**2 * distances / variance) ** -0.5
+        factors = (1 + _FINITE_DIFFERENCE_BIAS**2 * distances / variance) ** -0.5
         return np.where(distances < limit, factors, np.inf)
 
     ends = np.vstack(

@@ -19,7 +19,7 @@ _MAX_SCORE_DEFICIT = 6.0
 # Any larger difference in log-likelihood counts as an effect, and rounding gives a smaller one.
 _MIN_GAIN = 1e-10
 # The cost of a second look for an effect, and the standard deviations at which one counts.
-_SECOND_LOOK_SHARE, _CRITICAL_Z = 0.05, 3.0
+_RETEST_BUDGET_FRACTION, _CRITICAL_Z = 0.05, 3.0
 
 
 def choose_shapes(
@@ -48,7 +48,7 @@ def find_ineffective_names(
 ) -> Procedure[list[str]]:
     """Return the inner members that change no detectable resident's likelihood at shape."""
     members = np.flatnonzero(~utilities.is_outer)[:PAIR_COUNT]
-    for share in (None, _SECOND_LOOK_SHARE):
+    for share in (None, _RETEST_BUDGET_FRACTION):
         if not len(members):
             break
         steps = np.eye(len(shape))[members] * np.where(shape, shape, 1) / 4

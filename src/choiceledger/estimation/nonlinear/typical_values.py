@@ -47,7 +47,7 @@ _SPREAD_STDDEV, _FACTOR_STDDEV = 0.35, 0.3
 _SIMULATION_ERROR = 0.2
 _RESIDENT_COUNT, _RESIDENT_ROW_COUNT = 8, 6
 # The trials of one sweep, in standard deviations: along one unknown, and along all of them.
-_GRID, _JOINT_TRIAL_COUNT, _SWEEP_FACTORS = np.linspace(-3.5, 3.5, 15), 48, (1, 1 / 2, 1 / 4)
+_GRID, _JOINT_TRIAL_COUNT, _GRID_SCALE_FACTORS = np.linspace(-3.5, 3.5, 15), 48, (1, 1 / 2, 1 / 4)
 _NEGLIGIBLE_FACTOR = 1e-3
 # If every resident has a zero, this fraction of the rows gets one, before their calibration.
 _ZERO_ROW_FRACTION = 0.3
@@ -105,7 +105,7 @@ def measure_columns(
         observations.append((yield from _observe_pairs(session, trips, 2 + limit)))
         # Only the last query is precise enough for the other unknowns.
         widths = np.minimum(stddevs, limit) if limit == limits[-1] else widths
-        for factor in _SWEEP_FACTORS:
+        for factor in _GRID_SCALE_FACTORS:
             # A term such as cost * income ** p leaves a valley that no single unknown follows.
             joint_steps = generator.normal(size=(_JOINT_TRIAL_COUNT, len(widths))) * widths
             axes = np.diag(widths)[widths > 0]

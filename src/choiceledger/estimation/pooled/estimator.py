@@ -146,9 +146,9 @@ def fit_pooled(
             sample = Objective(model, diaries, objective.usable_rows[::stride], workers)
             values = _fit_sample(model, formulation, sample, start)
             if capped_fraction and stride > 1:
-                evaluate_roughly = partial(evaluate, _DRAW_COUNTS[0])
+                evaluate_with_few_draws = partial(evaluate, _DRAW_COUNTS[0])
                 values = maximize_likelihood(
-                    evaluate_roughly, space, values, _STAGE_TOLERANCE
+                    evaluate_with_few_draws, space, values, _STAGE_TOLERANCE
                 ).values
             stage = _refine_integration(objective, formulation, values, solve)
         else:

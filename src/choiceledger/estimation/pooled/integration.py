@@ -122,10 +122,10 @@ class _MovingDraws:
         squared_norms = weights * (self._covariance @ point_gradients * point_gradients).sum(axis=1)
         probabilities = weights + squared_norms / squared_norms.sum(axis=1, keepdims=True)
         picks = _resample_draws(probabilities / 2, offsets, hessian_draw_count)
-        pick_weights = np.take_along_axis(2 * weights / probabilities, picks, axis=1)
+        sample_weights = np.take_along_axis(2 * weights / probabilities, picks, axis=1)
         negative_hessians = self._average_information(
             np.take_along_axis(factors, picks[:, None], axis=2).mT,
-            pick_weights / hessian_draw_count,
+            sample_weights / hessian_draw_count,
             moments,
         )
         negative_hessians -= draw_scores @ draw_scores.mT

@@ -35,7 +35,7 @@ from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 
 # The simulation error of so few draws is still far below a search iteration's noise.
 _DRAW_COUNT = 8
-_USUAL_ROUND_COUNT = 6
+_TYPICAL_ROUND_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -120,7 +120,7 @@ def _create_blocks(
     """distance is the move's. The gradient after a long one is large, so it needs little budget."""
     size, least_share = len(basis.axes), session.precision.min_round_fraction / 4
     # A search that takes longer than usual is held back by noise.
-    least_share *= 2.0 ** min(max(round_index - _USUAL_ROUND_COUNT, 0), 32)
+    least_share *= 2.0 ** min(max(round_index - _TYPICAL_ROUND_COUNT, 0), 32)
     clip_norm = 2 * create_score_block(size, 1.0, scales.active_fraction).first_knot
     least_noise = 10 * session.precision.noise_ratio / math.sqrt(session.context.resident_count)
     noise = TUNING.move_noise_ratio * min(distance, 1) + least_noise

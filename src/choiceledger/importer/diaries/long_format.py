@@ -256,7 +256,7 @@ class LongDiaryFile(DiaryFile):
         columns[CHOICE_COLUMN] = self.context.encoders[CHOICE_COLUMN].recode_values(
             trips.columns[_MODE_INDEX], "text", self._modes, f"{self.table.path}, column choice"
         )
-        columns |= self._spread_attributes(group, row_table[:, is_included])
+        columns |= self._pivot_attributes(group, row_table[:, is_included])
         mode_row_numbers = group.row_numbers[row_table[:, is_included]]
         cell_row_numbers = {
             key: row_numbers
@@ -338,7 +338,7 @@ class LongDiaryFile(DiaryFile):
         is_usable[np.delete(repeated_rows, np.unique(contents, return_index=True)[1])] = False
         return is_usable
 
-    def _spread_attributes(
+    def _pivot_attributes(
         self, group: TripBlock, row_table: NDArray[np.int64]
     ) -> dict[str, NDArray[np.float64]]:
         """row_table has shape (mode_count, trip_count), and is -1 where a mode has no row."""

@@ -134,7 +134,7 @@ class PhoneDiaryFile(WideDiaryFile):
                 block.columns[PERIOD_COLUMN] = self.context.encoders[PERIOD_COLUMN].recode_values(
                     periods.astype(np.float64), "text", network.period_names, str(network.path)
                 )
-            columns = network.look_up_trips(periods, origins, destinations)
+            columns = network.lookup_trips(periods, origins, destinations)
             for key, values in columns.items():
                 encoder = self.context.encoders[key]
                 block.columns[key] = encoder.recode_values(values, "number", (), str(network.path))
@@ -175,7 +175,7 @@ class PhoneDiaryFile(WideDiaryFile):
             is_known &= ~np.isnan(seconds)
             find_value = self.context.encoders[PERIOD_COLUMN].find_stored_value
             columns[PERIOD_COLUMN] = np.take(list(map(find_value, network.period_names)), periods)
-        skims = network.look_up_trips(periods, origins * is_known, destinations * is_known)
+        skims = network.lookup_trips(periods, origins * is_known, destinations * is_known)
         return columns | {key: np.where(is_known, values, np.inf) for key, values in skims.items()}
 
     def _encode_departures(self, batch: Batch, key: str, step_seconds: int) -> NDArray[np.float64]:

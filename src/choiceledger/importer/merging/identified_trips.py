@@ -98,10 +98,10 @@ class IdentifierChecker:
         is_verbatim = np.array([each.has_verbatim_ids for each in group.sources])
         is_compared = ~is_verbatim[group.source_indices[later]]
         earlier, later = earlier[is_compared], later[is_compared]
-        is_doubtful = self._find_changes(group, earlier, later)
-        is_doubtful |= not self.comparer.list_trip_keys()
+        is_uncertain = self._find_changes(group, earlier, later)
+        is_uncertain |= not self.comparer.list_trip_keys()
         is_merged = np.array([each.meaning is Meaning.MERGE for each in group.sources])
-        for pair in np.flatnonzero(is_doubtful & ~is_merged[group.source_indices[later]])[:1]:
+        for pair in np.flatnonzero(is_uncertain & ~is_merged[group.source_indices[later]])[:1]:
             raise group.describe_ambiguity(
                 later[pair],
                 earlier[pair],
@@ -199,16 +199,16 @@ class IdentifierChecker:
             is_matched = np.isin(own, later[~is_skipped[earlier]])
             added, skipped = (own[~is_matched & each[own]] for each in (~is_skipped, is_skipped))
             comparison = FileComparison(omitted, own[is_matched], added, skipped)
-            doubtful = self.dates.find_possible_versions(group.block, comparison, False)
-            if not len(doubtful):
+            uncertain = self.dates.find_possible_versions(group.block, comparison, False)
+            if not len(uncertain):
                 continue
             moved = added[:0]
             if TRIP_TIME_COLUMN in group.block.columns:
                 moved = self.dates.find_moved_rows(
-                    group.block, TRIP_TIME_COLUMN, added, doubtful, self.comparer.list_value_keys()
+                    group.block, TRIP_TIME_COLUMN, added, uncertain, self.comparer.list_value_keys()
                 )
             if len(moved) or source.meaning is not Meaning.MERGE:
-                row, earlier_row = group.pair_rows(np.r_[moved, added, skipped], doubtful)
+                row, earlier_row = group.pair_rows(np.r_[moved, added, skipped], uncertain)
                 raise group.describe_ambiguity(
                     row,
                     earlier_row,

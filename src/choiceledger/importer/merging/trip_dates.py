@@ -127,7 +127,7 @@ class TripDates:
         Without a time of day, the first row of a file that continues the last stored day may be
         a return trip that equals the outbound one.
         """
-        is_proof, is_doubtful = np.zeros(len(block), np.bool_), ~self.find_dated_rows(block)
+        is_proof, is_uncertain = np.zeros(len(block), np.bool_), ~self.find_dated_rows(block)
         for key, (lowest, highest) in self.utc_offsets.items():
             times = _get_times(block, key)
             first, last = _compute_spans(block, times, np.concatenate(rows[1:]))
@@ -137,8 +137,8 @@ class TripDates:
             is_continued = is_date & (times == first)
             is_continued &= times == _compute_spans(block, times, earlier)[1]
             is_proof |= ~np.isnan(times) & ~is_continued
-            is_doubtful |= is_continued & (last > times)
-        return is_proof[rows.matched], is_doubtful[rows.matched]
+            is_uncertain |= is_continued & (last > times)
+        return is_proof[rows.matched], is_uncertain[rows.matched]
 
     def find_moved_rows(
         self, block: TripBlock, key: str, added: Rows, omitted: Rows, value_keys: Collection[str]

@@ -116,11 +116,11 @@ class ValueMerger:
             elif source.meaning is Meaning.MERGE:
                 self._check_changed_rows(group, comparison, relabelled[0][:0], is_merged=True)
                 residents = block.resident_rows
-                is_doubtful = np.isin(
+                is_uncertain = np.isin(
                     residents, np.intersect1d(residents[omitted], residents[repeated])
                 )
-                doubtful = skipped[(is_doubtful & ~is_dated)[skipped]]
-                self._report.ambiguous_trip_count += len(np.union1d(relabelled[1], doubtful))
+                uncertain = skipped[(is_uncertain & ~is_dated)[skipped]]
+                self._report.ambiguous_trip_count += len(np.union1d(relabelled[1], uncertain))
             else:
                 self._record_repeats(group, index, current, comparison, originals, removed)
                 withdrawn = relabelled[0][group.is_skipped[relabelled[1]]]
@@ -135,10 +135,10 @@ class ValueMerger:
         self, group: SourcedRows, index: int, earlier: Rows, rows: FileComparison, *originals: Rows
     ) -> None:
         """originals are the earlier trips of rows.matched."""
-        is_proof, is_doubtful = self._dates.classify_repeats(group.block, earlier, rows)
+        is_proof, is_uncertain = self._dates.classify_repeats(group.block, earlier, rows)
         if is_proof.any():
             self._overlapping_indices.add(index)
-        for pair in np.flatnonzero(is_doubtful)[:1]:
+        for pair in np.flatnonzero(is_uncertain)[:1]:
             error = group.describe_ambiguity(
                 rows.matched[pair],
                 np.concatenate(originals)[pair],
@@ -155,25 +155,25 @@ class ValueMerger:
         block = group.block
         if is_merged and DEPARTURE_COLUMN not in block.columns:
             return
-        doubtful = self._dates.find_possible_versions(block, rows, self._is_batch)
-        if not len(doubtful := np.append(doubtful, withdrawn)):
+        uncertain = self._dates.find_possible_versions(block, rows, self._is_batch)
+        if not len(uncertain := np.append(uncertain, withdrawn)):
             return
         moved = rows.added[:0]
         if DEPARTURE_COLUMN in block.columns:
             value_keys = self._comparer.list_value_keys()
             moved = self._dates.find_moved_rows(
-                block, DEPARTURE_COLUMN, rows.added, doubtful, value_keys
+                block, DEPARTURE_COLUMN, rows.added, uncertain, value_keys
             )
         if len(moved):
             raise group.describe_ambiguity(
-                *group.pair_rows(moved, doubtful),
+                *group.pair_rows(moved, uncertain),
                 "the row equals an earlier trip except in its departure time, so it may be that "
                 "trip or another",
                 _NEW_TRIPS,
             )
         if not is_merged:
             raise group.describe_ambiguity(
-                *group.pair_rows(np.append(rows.added, rows.skipped), doubtful),
+                *group.pair_rows(np.append(rows.added, rows.skipped), uncertain),
                 "the resident has an earlier trip that this file does not repeat, and no trip_id "
                 "or date shows whether the row is a new trip or that trip with other values",
                 _MEANINGS,
@@ -189,9 +189,9 @@ class ValueMerger:
             ~np.isin(attributes[rows.added], attributes[is_later & group.is_skipped])
         ]
         rows = rows._replace(added=added, skipped=added[:0])
-        if len(doubtful := self._dates.find_possible_versions(group.block, rows, False)):
+        if len(uncertain := self._dates.find_possible_versions(group.block, rows, False)):
             raise InputError(
-                f"{group.locate_row(group.pair_rows(added, doubtful)[0])}: the file was imported "
+                f"{group.locate_row(group.pair_rows(added, uncertain)[0])}: the file was imported "
                 "before, but no stored trip equals this row, as after a change of the skims or the "
                 "mapping; import its batch again with --batch, or all current files with --replace"
             )

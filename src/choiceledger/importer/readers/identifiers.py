@@ -30,7 +30,7 @@ _DATE_OR_TIMESTAMP = re.compile(
     re.IGNORECASE,
 )
 # A timestamp whose offset could also be a counter, or the end of a range of times.
-_DOUBTFUL_TIMESTAMP = re.compile(
+_AMBIGUOUS_TIMESTAMP = re.compile(
     r"(?:\w+[-/. ]\w+(?:[-/. ]|, )[^\W_]{1,4})"
     rf"[T _]\d\d?:\d\d(?::[\d.,]+)? ?(?:{_NEGATIVE_OFFSET}|-(?:0\d|1[0-2]))",
     re.IGNORECASE,
@@ -76,7 +76,7 @@ def normalize_trip_id_part(part: str) -> str:
     if _DATE_OR_TIMESTAMP.fullmatch(part):
         with contextlib.suppress(ValueError, OverflowError):
             return _format_time(parse_time(part))
-    if _DOUBTFUL_TIMESTAMP.fullmatch(part):
+    if _AMBIGUOUS_TIMESTAMP.fullmatch(part):
         with contextlib.suppress(ValueError, OverflowError):
             time = parse_time(part)
             half_hours = -(time.utcoffset() or datetime.timedelta()) // datetime.timedelta(

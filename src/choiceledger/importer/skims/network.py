@@ -101,7 +101,7 @@ class Network:
         positions = np.searchsorted(self._start_seconds, local_seconds, side="right") - 1
         return np.take(self._start_periods, positions)
 
-    def look_up_trips(
+    def lookup_trips(
         self,
         periods: NDArray[np.int64],
         origins: NDArray[np.int64],

@@ -57,7 +57,7 @@ class AuditReport(msgspec.Struct, frozen=True):
     Attributes:
         effective_entry_counts: by entry type, the entries that took effect.
         rejected_entry_count: entries that the state machine rejected, and that changed nothing.
-        vouch_count: how often an administrator vouched for disks. Entries may have been lost then.
+        vouch_count: how often an administrator forced a recovery. Entries may have been lost then.
         checked_step_count: the steps whose sums have a checksum, as they do from ledger format 5.
         corrupt_entry_count: the rejected entries that are seals or steps with a wrong checksum.
         faults: every process against which a fault is recorded.

@@ -104,7 +104,7 @@ class NodeSessionStarted(Record, frozen=True):
 
 
 class HistoriesReturned(Record, frozen=True):
-    """The node's copy of residents' histories from before the latest vouch."""
+    """The node's copy of residents' histories from before the latest forced recovery."""
 
     histories: tuple[ResidentHistory, ...]
 
@@ -163,7 +163,7 @@ class NodeSuspensionSet(Record, frozen=True):
 
 
 class RollbackDetected(Record, frozen=True):
-    """A node holds a checkpoint that a vouch has lost. The active jobs are held."""
+    """A node holds a checkpoint that a forced recovery has lost. The active jobs are held."""
 
     node_name: str
     checkpoint_index: int

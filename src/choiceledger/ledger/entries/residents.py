@@ -102,7 +102,7 @@ class ResidentHistory(Part, frozen=True):
     """What a ledger has held of one resident. `resident_histories` has the rules of a merge.
 
     Attributes:
-        charges: by vouch number, what the resident was charged in the log with that number.
+        charges: by recovery number, what the resident was charged in the log with that number.
         version: that of the resident's rule.
         grant, revocation: the latest of each. revocation is None unless it is in force.
         is_erased: whether the node that had the resident has erased the diary, which is final.
@@ -119,7 +119,7 @@ class ResidentHistory(Part, frozen=True):
 
 
 class HistoriesMerged(Record, frozen=True):
-    """Residents' histories that an administrator has read from a disk that outlasted a vouch."""
+    """Residents' histories that an administrator has read from a disk, after a forced recovery."""
 
     administrator: str
     histories: tuple[ResidentHistory, ...]

@@ -158,7 +158,7 @@ class Query:
         session_indices: each node's session index, or 0 for a node without a session.
         operator_keys: the keys to which those sessions are sealed.
         outage_limit_percent: the job's limit at index.
-        recovery_index: that of the first vouch after the seal, or 0.
+        recovery_index: that of the first forced recovery after the seal, or 0.
         changed_count: that of the job's population at index.
     """
 
@@ -285,7 +285,7 @@ class Job:
 
     @property
     def has_ambiguous_seal(self) -> bool:
-        """Whether the query has outlasted a vouch, and must never be unmasked.
+        """Whether the query has outlasted a forced recovery, and must never be unmasked.
 
         An abandoned log may have released it for another cohort if a later leader could seal it.
         That is so for a search query, and any legacy job's. After a restore, the charges that nodes

@@ -34,7 +34,7 @@ class HistoryCopy:
     Attributes:
         recovery_number: that of the copy's ledger, which has merged all earlier parts.
         rows, known_index: the copy is complete for these residents of that ledger, to this index.
-        charges: by vouch number, the spending of public_keys. A column may be shorter.
+        charges: by recovery number, the spending of public_keys. A column may be shorter.
         changes: by key, a history without charges.
     """
 

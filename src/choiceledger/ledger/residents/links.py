@@ -13,7 +13,7 @@ from choiceledger.ledger.entries import IssuedLink
 
 
 class RecordedLink(NamedTuple):
-    """commit_index differs from link.index if the link was returned after a vouch."""
+    """commit_index differs from link.index if the link was returned after a forced recovery."""
 
     link: IssuedLink
     commit_index: int

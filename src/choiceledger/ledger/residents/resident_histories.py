@@ -1,12 +1,12 @@
-"""Merges residents' rule changes and charges from before a vouch into the ledger.
+"""Merges residents' rule changes and charges from before a forced recovery into the ledger.
 
-A vouch for old disks abandons the end of a log. Each vouch number therefore names one linear part
-of one log, and vouch numbers are ordered by time. See journal/forced-recovery.md.
+A forced recovery of old disks abandons the end of a log. Each recovery number therefore names one
+linear part of one log, and recovery numbers are ordered by time. See journal/forced-recovery.md.
 
-Charges: a resident's spending is a sum over vouch numbers, and a merge takes the maximum of each
+Charges: a resident's spending is a sum over recovery numbers, and a merge takes the maximum of each
 term. So the charges of different logs add up, and a repeated or outdated copy adds nothing.
 
-Rule changes: each has a position, which is its vouch number and log index. A grant takes effect
+Rule changes: each has a position, which is its recovery number and log index. A grant takes effect
 only if it follows every known change, and ends a revocation only if its signed version has seen
 that revocation. A revocation takes effect unless a later grant of the same log is known.
 
@@ -44,9 +44,10 @@ class HistoryTable:
     """Call attach_tables() before anything else.
 
     Attributes:
-        recovery_indices: by vouch number, the log index of each vouch, in ascending order.
-        earlier_charges: by vouch number before the current one, each resident's spending under it.
-            A column may be shorter than the consent table.
+        recovery_indices: by recovery number, the log index of each forced recovery, in ascending
+            order.
+        earlier_charges: by recovery number before the current one, each resident's spending under
+            it. A column may be shorter than the consent table.
         returned_charges: the part of each resident's spending that no seal in this log shows.
         returned_changes: by resident key, the changes that took effect through a merge.
         unenrolled_histories: by key, those that wait for the key's enrolment.
@@ -104,7 +105,7 @@ class HistoryTable:
             self.merge_histories(self.unenrolled_histories.pop(public_key, ()), index)
 
     def compute_charges(self, rows: NDArray[np.intp]) -> dict[int, NDArray[np.int64]]:
-        """Return the spending of rows by vouch number."""
+        """Return the spending of rows by recovery number."""
         charges = {key: _gather(column, rows) for key, column in self.earlier_charges.items()}
         return charges | {
             self.recovery_number: self._consent["spent"][rows] - sum(charges.values())
@@ -201,7 +202,7 @@ class HistoryTable:
         return is_applicable and row not in self._get_node(row).erased_indices
 
     def _find_missing_charges(self, row: int, history: ResidentHistory) -> dict[int, int]:
-        """The log of the current vouch number is complete, so its charges are never missing."""
+        """The log of the current recovery number is complete, so its charges are never missing."""
         missing = {}
         for recovery_number, total in history.charges.items():
             known = _get_value(self.earlier_charges.get(recovery_number, ()), row)

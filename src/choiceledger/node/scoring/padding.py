@@ -61,7 +61,7 @@ _MAX_DESIGN_MARGIN = 2
 _QUERY_ELAPSED_MARGIN, _DESIGN_ELAPSED_MARGIN = 1.02, 1.25
 _CANCELLATION_POLL_SECONDS = 0.05
 # hashlib releases the interpreter lock for this much, as the real work mostly does.
-_FILLER_BYTES = bytes(2**15)
+_PADDING_BYTES = bytes(2**15)
 # Bounds the memory for residents' vectors.
 _BATCH_WORD_COUNT = 2**18
 
@@ -108,7 +108,7 @@ def _split_batches(
         start = stop
 
 
-class _BatchSummer:
+class _BatchAccumulator:
     """Sums one query's vectors. Once they have proved to be factored, it uses larger batches."""
 
     def __init__(self, plan: QueryPlan) -> None:
@@ -147,7 +147,7 @@ def sum_vectors_with_checksum(
     rows: NDArray[np.int64],
     weighting: Weighting | None = None,
 ) -> NDArray[np.int64]:
-    return _BatchSummer(plan).sum_vectors(source, rows, weighting)
+    return _BatchAccumulator(plan).sum_vectors(source, rows, weighting)
 
 
 def sum_without_padding(
@@ -256,7 +256,7 @@ class PaddedSource:
 
         A query that is dropped before its last slice changes no state, not even the sample's.
         """
-        summer, transaction = _BatchSummer(plan), Transaction()
+        summer, transaction = _BatchAccumulator(plan), Transaction()
         sample_weighting = weighting and create_unit_weighting(len(self._sample_rows))
         with transaction.collect_updates():
             _, budget_seconds, fixed_seconds = self._measure_budget(
@@ -419,4 +419,4 @@ def run_padded(
 
 
 def _consume_cpu() -> None:
-    hashlib.sha256(_FILLER_BYTES)
+    hashlib.sha256(_PADDING_BYTES)

@@ -79,8 +79,8 @@ class JobSummers:
     the same on all nodes, so two jobs never wait for one another's memory.
     """
 
-    def __init__(self, create_summer: SliceAccumulatorFactory) -> None:
-        self._create_summer = create_summer
+    def __init__(self, create_accumulator: SliceAccumulatorFactory) -> None:
+        self._create_accumulator = create_accumulator
         self._jobs: dict[str, _JobState] = {}
         self._job_ids_by_query = weakref.WeakKeyDictionary[_SliceGenerator, str]()
         # For a job that did not fit even after an eviction, the older jobs that then held arrays.
@@ -143,7 +143,9 @@ class JobSummers:
     def _get_job(self, task: ScoringTask) -> _JobState:
         job, key = self._jobs.get(task.entry.job_id), (task.job_payload, task.store.import_counter)
         if job is None or (job.payload, job.import_counter) != key:
-            summer = self._create_summer(_decode_submission(task.job_payload), task.store.diaries)
+            summer = self._create_accumulator(
+                _decode_submission(task.job_payload), task.store.diaries
+            )
             job = self._jobs[task.entry.job_id] = _JobState(*key, summer)
         return job
 
@@ -153,14 +155,14 @@ class Scorer:
 
     def __init__(
         self,
-        create_summer: SliceAccumulatorFactory,
+        create_accumulator: SliceAccumulatorFactory,
         sample_noise: NoiseSampler,
         shards: SliceSource | None = None,
         record_sum: Callable[[ScoringTask, NDArray[np.int64]], None] = lambda _task, _words: None,
     ) -> None:
         """record_sum is given each sum before its noise, which must not leave the node."""
         self._sample_noise, self._record_sum = sample_noise, record_sum
-        self._source = shards or JobSummers(create_summer)
+        self._source = shards or JobSummers(create_accumulator)
 
     def compute_noised_sum(self, task: ScoringTask) -> Iterator[NDArray[np.int64] | None]:
         """Yield None wherever another job may run, and lastly the checked, noised sum."""

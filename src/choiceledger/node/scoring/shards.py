@@ -93,7 +93,7 @@ class ShardPool:
 
     def __init__(
         self,
-        create_summer: SliceAccumulatorFactory,
+        create_accumulator: SliceAccumulatorFactory,
         load_snapshot: Callable[[int], StoreSnapshot],
         shard_count: int,
         warm_up: Callable[[], None] = lambda: None,
@@ -101,7 +101,8 @@ class ShardPool:
         self.process_ids: list[int] = []
         self._connections: list[Connection] = []
         self._shards = [
-            _Shard(create_summer, load_snapshot, index, shard_count) for index in range(shard_count)
+            _Shard(create_accumulator, load_snapshot, index, shard_count)
+            for index in range(shard_count)
         ]
         self._exited_indices: set[int] = set()
         self._is_killed = False
@@ -214,19 +215,19 @@ class ShardPool:
 class _Shard:
     def __init__(
         self,
-        create_summer: SliceAccumulatorFactory,
+        create_accumulator: SliceAccumulatorFactory,
         load_snapshot: Callable[[int], StoreSnapshot],
         index: int,
         shard_count: int,
     ) -> None:
-        def create_shard_summer(job: JobSubmitted, diaries: Diaries) -> SliceAccumulator:
+        def create_shard_accumulator(job: JobSubmitted, diaries: Diaries) -> SliceAccumulator:
             if shard_count == 1:
-                return create_summer(job, diaries)
+                return create_accumulator(job, diaries)
             starts, stops = diaries.offsets[index:-1], diaries.offsets[index + 1 :]
             shard = select_trips(diaries, starts[::shard_count], stops[::shard_count])
-            return create_summer(job, shard)
+            return create_accumulator(job, shard)
 
-        self._summers = JobSummers(create_shard_summer)
+        self._summers = JobSummers(create_shard_accumulator)
         self._load_snapshot = load_snapshot
         self._stores: dict[int, StoreSnapshot] = {}
         # By job: the import counter of its query's store, and that query's remaining slices.

@@ -70,7 +70,7 @@ class Coordinator:
 
     def advance(self, may_open_queries: bool, may_seal: bool) -> None:
         state = self._ledger.state
-        if not (state.jobs.active and self._peers.has_settled_readings()):
+        if not (state.jobs.active and self._peers.has_stable_readings()):
             return
         if (time_ms := self._peers.compute_time_ms()) is None:
             return
@@ -114,7 +114,7 @@ class Coordinator:
                 run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
 
     def _can_unmask(self, job: Job, query: Query) -> bool:
-        """Decide query after a vouch. No job runs meanwhile, so no absent operator is awaited.
+        """Decide query after a forced recovery. Jobs wait for it, so it awaits no absent operator.
 
         An operator publishes a new key only if it lacks that of query.
         """

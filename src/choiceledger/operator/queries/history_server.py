@@ -1,4 +1,4 @@
-"""Sends each node its residents' rule changes and spending, which it returns after a vouch.
+"""Sends each node its residents' rule changes and spending, for use after a forced recovery.
 
 A node's request waits here until there is something new for it. A rule change is sent at once.
 Spending changes with every seal, so while a job is active the nodes get it in turn, at a rate that

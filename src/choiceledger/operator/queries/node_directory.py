@@ -27,7 +27,7 @@ _MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS = 1250, 2500
 _ARRIVAL_PAUSE_MS = 500
 _MAX_ARRIVAL_WAIT_MS = 5000
 _PADDING_INDEX = -1
-# Between queries, reassigning a changing fleet takes about a tenth of the leader's time.
+# Between queries, reassigning a changing consortium takes about a tenth of the leader's time.
 _NODES_ASSIGNED_PER_MS = 100
 # A job may last only seconds, so its slow nodes are reported for this long afterwards.
 _SLOW_NODE_RETENTION_MS = 300_000
@@ -55,7 +55,7 @@ class Assignment:
 class _Relay:
     """assignment caches all of its ready nodes, as of the ledger's revision."""
 
-    heard_ms: float
+    last_message_ms: float
     status: RelayStatus
     assignment: Assignment | None = None
     revision: _Revision | None = None
@@ -95,7 +95,7 @@ class NodeDirectory:
         self._quarantined_names = self._excluded_relay_names = frozenset[str]()
         self._padded_rosters: dict[int, tuple[int, NDArray[np.intp]]] = {}
         # By node name: when a node that is not ready was last heard, and when one was last slow.
-        self._heard_ms: dict[str, float] = {}
+        self._last_message_ms: dict[str, float] = {}
         self._slow_ms: dict[str, float] = {}
         self._absence_percents: dict[str, int] = {}
 
@@ -132,13 +132,13 @@ class NodeDirectory:
             self._assigned_revision = relay.assignment = None
         if _count_stragglers(status) < _count_stragglers(relay.status):
             self.arrival_ms = now_ms
-        relay.silence.record_gap(now_ms - relay.heard_ms)
-        relay.heard_ms, relay.status = now_ms, status
+        relay.silence.record_gap(now_ms - relay.last_message_ms)
+        relay.last_message_ms, relay.status = now_ms, status
         self._update_overdue_names()
         ready_names = (name for name, _ in status.ready_nodes)
         self._absence_percents.update(zip(ready_names, status.absence_percents, strict=False))
         for name, silence_ms in status.unready_nodes:
-            self._record_heard_time(name, now_ms - silence_ms)
+            self._record_message_time(name, now_ms - silence_ms)
         for names in (status.lagging_nodes, status.overdue_nodes, *status.stragglers.values()):
             self._slow_ms.update(dict.fromkeys(names, now_ms))
 
@@ -147,12 +147,12 @@ class NodeDirectory:
             self._assigned_revision = None
             self._update_overdue_names()
             for name, _ in relay.status.ready_nodes:
-                self._record_heard_time(name, relay.heard_ms)
+                self._record_message_time(name, relay.last_message_ms)
 
     def tick(self, compute_time_ms: Callable[[], int | None]) -> None:
         now_ms = self._ledger.now_ms
         for name, relay in list(self._relays.items()):
-            if now_ms > relay.heard_ms + relay.silence.timeout_ms:
+            if now_ms > relay.last_message_ms + relay.silence.timeout_ms:
                 self.remove_relay(name)
         self._apply_quarantines()
         if now_ms >= self._view_sent_ms + _VIEW_INTERVAL_MS:
@@ -239,30 +239,34 @@ class NodeDirectory:
         Relays remember those times, so a change of leader loses none.
         """
         nodes = self._ledger.state.registry.nodes
-        heard_ms = [self._heard_ms.get(nodes[index].name, np.nan) for index in indices.tolist()]
-        return np.array([self._ledger.now_ms - each for each in heard_ms], float)
+        last_message_ms = [
+            self._last_message_ms.get(nodes[index].name, np.nan) for index in indices.tolist()
+        ]
+        return np.array([self._ledger.now_ms - each for each in last_message_ms], float)
 
     def list_node_presences(self, wall_clock_ms: int) -> list[NodePresence]:
         """Describe the missing, slow and outdated nodes. wall_clock_ms is the present time."""
         now_ms, state = self._ledger.now_ms, self._ledger.state
         nodes, nodes_by_name = state.registry.nodes, state.registry.nodes_by_name
-        ready_heard_ms = np.full(len(nodes), np.nan)
+        ready_message_ms = np.full(len(nodes), np.nan)
         for relay_name, assignment in self.get_assignments().items():
-            ready_heard_ms[assignment.node_indices] = self._relays[relay_name].heard_ms
-        is_ready = np.isfinite(ready_heard_ms)
+            ready_message_ms[assignment.node_indices] = self._relays[relay_name].last_message_ms
+        is_ready = np.isfinite(ready_message_ms)
         slow_names, outdated_names = self._find_slow_nodes(), self._find_outdated_nodes()
         names = (slow_names | outdated_names) & nodes_by_name.keys()
         indices = {*np.flatnonzero(~is_ready).tolist(), *(nodes_by_name[n].index for n in names)}
         presences = []
         for index in sorted(index for index in indices if not nodes[index].is_revoked):
             name = nodes[index].name
-            heard_ms = ready_heard_ms[index] if is_ready[index] else self._heard_ms.get(name)
+            last_message_ms = (
+                ready_message_ms[index] if is_ready[index] else self._last_message_ms.get(name)
+            )
             presence = NodePresence(
                 name,
                 len(state.consent.get_roster(index)),
                 bool(is_ready[index]),
                 name in slow_names,
-                None if heard_ms is None else wall_clock_ms - int(now_ms - heard_ms),
+                None if last_message_ms is None else wall_clock_ms - int(now_ms - last_message_ms),
                 name in outdated_names,
                 name in self.overdue_names,
             )
@@ -310,14 +314,16 @@ class NodeDirectory:
     def _find_outdated_nodes(self) -> set[str]:
         return {name for relay in self._relays.values() for name in relay.status.outdated_nodes}
 
-    def _record_heard_time(self, name: str, heard_ms: float) -> None:
-        self._heard_ms[name] = max(heard_ms, self._heard_ms.get(name, heard_ms))
+    def _record_message_time(self, name: str, last_message_ms: float) -> None:
+        self._last_message_ms[name] = max(
+            last_message_ms, self._last_message_ms.get(name, last_message_ms)
+        )
 
     def _apply_quarantines(self) -> None:
         """A node counts as silent from then on. A relay stays in use while there is no other."""
         names = self._ledger.state.faults.quarantined_names
         for name in names - self._quarantined_names:
-            self._record_heard_time(name, self._ledger.now_ms)
+            self._record_message_time(name, self._ledger.now_ms)
         self._quarantined_names = names
         self._excluded_relay_names = names if self._relays.keys() - names else frozenset()
         for name in self._relays.keys() & self._excluded_relay_names:

@@ -165,7 +165,7 @@ class NodeSyncServer:
         consent, registry, checkpoint = state.consent, state.registry, self._ledger.get_checkpoint()
         node = registry.nodes_by_name.get(queued.node_name) or Node(-1, queued.node_name, [])
         session = registry.sessions.get(node.index)
-        # A roster only grows, unless vouching has discarded the end of the log.
+        # A roster only grows, unless a forced recovery has discarded the end of the log.
         is_same_history = request.checkpoint and (
             request.checkpoint.recovery_count == checkpoint.recovery_count
         )

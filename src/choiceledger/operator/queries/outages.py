@@ -36,12 +36,12 @@ _UPDATE_INTERVAL_MS = 1000
 _MAX_RETURN_PAUSE_MS = 1500
 # Of the wait so far, so that a brief one, as when nodes change relays, stays brief.
 _RETURN_PAUSE_FRACTION = 0.2
-# Smaller changes in the share of missing residents are the ordinary churn of a large fleet.
+# Smaller changes in the share of missing residents are the ordinary churn of a large consortium.
 _MIN_RETURNED_SHARE = 0.0025
 _MIN_REPORTED_SHARE = 0.01
 # A decision takes time for each node, so a waiting job repeats it every 40 ms among 2,000.
 _NODES_CHECKED_PER_MS = 50
-# A fleet of 2,000 nodes adds an entry every 200 s at most.
+# A consortium of 2,000 nodes adds an entry every 200 s at most.
 _ABSENCE_INTERVAL_MS_PER_NODE = 100
 
 # The eligible residents on each missing node, and 0 for every other node.

@@ -228,7 +228,7 @@ class QueryPipeline:
     def _find_resumption_failure(self, job: Job, query: Query, time_ms: int) -> str:
         """Return why an earlier leader's open query cannot be sent again, or an empty string."""
         if not query.entry.plan.is_search:
-            # With one sealing leader, a vouched log cannot lack another seal of the query.
+            # With one sealing leader, a recovered log cannot lack another seal of the query.
             return "the leader changed during a query that feeds the result"
         max_age_ms = min(_MAX_RESUMED_QUERY_AGE_MS, job.submission.timeout_ms)
         if time_ms - query.entry.time_ms > max_age_ms:

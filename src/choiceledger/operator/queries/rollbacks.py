@@ -1,4 +1,4 @@
-"""Learns from the nodes' checkpoints whether a vouch was for old disks.
+"""Learns from the nodes' checkpoints whether a forced recovery was for old disks.
 
 A checkpoint that the log lacks proves that committed entries were lost. The leader records that
 before it answers the node, and the ledger then holds its active jobs.

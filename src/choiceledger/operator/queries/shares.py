@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from choiceledger.ledger.jobs.records import Query, Seal
 from choiceledger.ledger.nodes import Session
-from choiceledger.operator.keys import EpochKey, KeyKeeper
+from choiceledger.operator.keys import EpochKey, KeyManager
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest
 from choiceledger.operator.workers.client import WorkerClient, WorkerLink
@@ -54,7 +54,7 @@ class ShareHolder:
     def __init__(
         self,
         ledger: LocalLedger,
-        keys: KeyKeeper,
+        keys: KeyManager,
         link: WorkerLink,
         send: Callable[[str, PeerMessage], None],
     ) -> None:
@@ -95,7 +95,7 @@ class ShareHolder:
         state = self._ledger.state
         if self._sent_key is not self._keys.key:
             self._send_key()
-        # A seal can commit along with a later vouch, which may forbid its release.
+        # A seal can commit along with a later forced recovery, which may forbid its release.
         if not self._pending or self._ledger.replica.membership != state.membership:
             return
         is_new_state, self._seen_index = (

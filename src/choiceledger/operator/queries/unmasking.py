@@ -143,15 +143,15 @@ class ShareCollection:
             awaited.remove(sender_name)
             if len(words) != 8 * self._word_count:
                 self._holders[key_index].remove(sender_name)
-                is_settled = self._recomputation_count > 0 and not awaited
+                is_decided = self._recomputation_count > 0 and not awaited
             else:
                 is_confirmed = any(
                     s.words == words and s.sender_name != sender_name for s in shares
                 )
-                is_settled = not self._recomputation_count or is_confirmed or not awaited
+                is_decided = not self._recomputation_count or is_confirmed or not awaited
                 shares.append(_Share(sender_name, words, zlib.crc32(words)))
                 self._has_new_shares = True
-            if is_settled:
+            if is_decided:
                 del self._awaited[key_index]
 
     def unmask_sum(self, job: Job, seal: Seal) -> bytes | None:
@@ -219,14 +219,14 @@ class ShareCollection:
 
     def _record_faults(self, valid_choices: list[list[bytes]]) -> None:
         """Blame the fewest operators: one's errors in two shares can cancel, and then pass too."""
-        names = min(map(self._find_dissenters, valid_choices), key=len)
+        names = min(map(self._find_mismatched_operators, valid_choices), key=len)
         for name in sorted(names):
             if name:
                 self._faults.record_fault(name, FaultKind.MASK_SHARE, self._query.index)
             else:
                 self._faults.record_own_fault(self._query.index)
 
-    def _find_dissenters(self, valid_shares: list[bytes]) -> set[str]:
+    def _find_mismatched_operators(self, valid_shares: list[bytes]) -> set[str]:
         """Return the senders of other shares. An empty name stands for the leader's copy."""
         return {
             share.sender_name if zlib.crc32(share.words) == share.crc else ""

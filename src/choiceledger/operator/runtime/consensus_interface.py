@@ -78,7 +78,7 @@ class ConsensusInterface:
         self._service.schedule_flush()
 
     def force_recovery(self, reply: _Reply, names: Collection[str], minimum_number: int) -> None:
-        """The result is why the vouching is rejected, or an empty string."""
+        """The result is why the forced recovery is rejected, or an empty string."""
         try:
             self._core.replica.force_recovery(names, minimum_number)
         except MembershipError as error:

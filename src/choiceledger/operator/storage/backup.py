@@ -2,7 +2,7 @@
 
 A backup holds the log alone. The epoch key must not outlive its epoch, and an operator rebuilds
 everything else in its directory but its credentials. Every copy is marked as stale, so that it
-recovers only from a recovered majority or after a vouch.
+recovers only from a recovered majority or after a forced recovery.
 """
 
 import shutil
@@ -77,7 +77,7 @@ def _copy_ledger(source_path: Path, path: Path, genesis_hash: bytes) -> BackupSu
         raise BackupError(f"{source_path} does not exist")
     if not path.parent.is_dir():
         raise BackupError(f"{path.parent} is not a directory")
-    # SQLite would apply a leftover write-ahead log to the copy.
+    # SQLite would apply a stale write-ahead log to the copy.
     for existing_path in (path, path.with_name(f"{path.name}-wal")):
         if existing_path.exists():
             raise BackupError(f"{existing_path} exists and is never replaced; move it away first")

@@ -12,7 +12,7 @@ from choiceledger.ledger import entries
 from choiceledger.transport.authority import read_issue_time_ms
 from choiceledger.transport.decoding import DECODE_ERRORS
 
-# This bounds the delay of a start. A lease that is too early costs at most a vouch.
+# This bounds the delay of a start. A lease that is too early costs at most a forced recovery.
 _MAX_READ_ENTRY_COUNT = 20_000
 
 

@@ -1,4 +1,4 @@
-"""Reads residents' histories from a file that a vouch has left behind."""
+"""Reads residents' histories from a file that a forced recovery has left behind."""
 
 import itertools
 from collections.abc import Iterator

@@ -182,7 +182,7 @@ def publish_first_dictionary(cluster: Cluster) -> None:
 
 
 def _renew_expired_lease(ledger_path: Path) -> None:
-    """Spare a cluster the vouch after a long stop. The operator reports a damaged ledger."""
+    """Avoid a forced recovery after a long stop. The operator reports a damaged ledger."""
     with contextlib.suppress(StorageError):
         with contextlib.closing(SqliteLogStorage(ledger_path, is_read_only=True)) as storage:
             state = storage.read_state()

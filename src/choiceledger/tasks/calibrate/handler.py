@@ -153,11 +153,11 @@ class Calibration(ModelAnalysis):
         if _has_undefined_value(estimator.estimates):
             return TOO_NOISY_ESTIMATE
         equations = self._create_equations(estimator.estimates, _MAX_STEP)
-        unconfirmed_sets, doubtful_sets = self._test_sets(equations, estimator.estimates)
+        unconfirmed_sets, uncertain_sets = self._test_sets(equations, estimator.estimates)
         if equations.is_damped and len(unconfirmed_sets):
             equations = self._create_equations(estimator.estimates, _MAX_DAMPED_LAST_STEP)
         is_open = self._find_open_sides(equations, unconfirmed_sets)
-        warnings = self._list_warnings(equations, doubtful_sets)
+        warnings = self._list_warnings(equations, uncertain_sets)
         return self._create_estimate(
             shifts + equations.step, equations, is_open, estimator, warnings
         )
@@ -294,7 +294,7 @@ class Calibration(ModelAnalysis):
             )
         return table_rows
 
-    def _list_warnings(self, equations: ShareEquations, doubtful_sets: Flags) -> list[str]:
+    def _list_warnings(self, equations: ShareEquations, uncertain_sets: Flags) -> list[str]:
         warnings = []
         errors = np.sqrt(np.diag(equations.compute_gap_covariances()[1]))
         if equations.is_damped and (np.abs(equations.remaining_gaps) > INTERVAL_Z * errors).any():
@@ -304,8 +304,8 @@ class Calibration(ModelAnalysis):
                 f"of {self.alternative_names[index]} misses its target by about "
                 f"{equations.remaining_gaps[index]:+.3f}"
             )
-        if len(doubtful_sets):
-            smallest = doubtful_sets[np.argmin(doubtful_sets.sum(axis=1))]
+        if len(uncertain_sets):
+            smallest = uncertain_sets[np.argmin(uncertain_sets.sum(axis=1))]
             modes = " or ".join(itertools.compress(self.alternative_names, smallest))
             warnings.append(
                 f"the target is not clearly below the share of the trips on which {modes} is "

@@ -132,7 +132,9 @@ class Prediction(ModelAnalysis):
         return rows.create_estimate(tables, estimator.last_answer, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        all_sums = self._create_summer(diaries, generator).compute_sums(list(self._output_ratios))
+        all_sums = self._create_accumulator(diaries, generator).compute_sums(
+            list(self._output_ratios)
+        )
         result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})
         usable_trips = all_sums[0].trips + all_sums[0].undefined_trips
         result.values[_UNDEFINED_RATIO.denominator] = usable_trips
@@ -159,7 +161,7 @@ class Prediction(ModelAnalysis):
 
         The trips need no choice.
         """
-        summer = self._create_summer(diaries, np.random.default_rng(0))
+        summer = self._create_accumulator(diaries, np.random.default_rng(0))
         all_sums, tables = summer.compute_sums([*self._output_ratios], needs_choice=False), []
         for sums, (segmentation, ratios) in zip(all_sums, self._output_ratios.items(), strict=True):
             counts = sums.trips.sum(axis=0)
@@ -192,7 +194,9 @@ class Prediction(ModelAnalysis):
         names = [f"{x}.{mode}" for x in prefixes for mode in self.alternative_names]
         return dict(zip(names, np.concatenate(parts, axis=2).reshape(len(names), -1), strict=True))
 
-    def _create_summer(self, diaries: Diaries, generator: np.random.Generator) -> PredictionSummer:
+    def _create_accumulator(
+        self, diaries: Diaries, generator: np.random.Generator
+    ) -> PredictionSummer:
         return PredictionSummer(
             self,
             self._create_predictor([self._new_modes.recorded, *self._scenarios.values()]),

@@ -30,7 +30,7 @@ CAP_STAGE = "caps"
 _STEP_FRACTION = 0.07
 # Of the remaining budget.
 _LOCATION_FRACTION = 0.12
-# What a search without a group takes, with the default effort.
+# What a search without a group takes, with the default sampling plan.
 TYPICAL_SEARCH_FRACTION = 3 * _STEP_FRACTION
 # A resident's word grows with the norm's logarithm, from the bound up to these multiples of it: in
 # the test for a group, and in the queries that locate one.

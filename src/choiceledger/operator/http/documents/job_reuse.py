@@ -25,9 +25,9 @@ from choiceledger.operator.http.routing import Call
 from choiceledger.tasks.search.variant import can_fit_variant, create_variant_task
 
 # A fit that only starts from another asks everyone, if more than this share has joined since.
-_MAX_NEWCOMER_SHARE = 0.01
+_MAX_JOINED_FRACTION = 0.01
 # It also measures again if more than this share has left, as after the suspension of a wrong host.
-_MAX_LEAVER_SHARE = 0.02
+_MAX_DEPARTED_FRACTION = 0.02
 
 
 async def attach_record(
@@ -79,7 +79,7 @@ async def _attach_variant_base(
     changed_count = state.jobs.count_changes_since(job, call.service.get_time_ms())
     earlier = job.submission.constraints
     if (
-        changed_count <= _MAX_NEWCOMER_SHARE * job.population.eligible_count
+        changed_count <= _MAX_JOINED_FRACTION * job.population.eligible_count
         and set(constraints) <= set(earlier)
         and all(state.dictionary and state.dictionary.find_column(x.name) for x in earlier)
         and select_constraints(job.submission.column_names, state.dictionary) == earlier
@@ -97,11 +97,11 @@ def _find_blocking_reason(call: Call, job: Job, use: DataUse, is_extension: bool
     changed_count = service.state.jobs.count_changes_since(job, service.get_time_ms())
     if changed_count > population.eligible_count - member_count:
         return "nodes have imported other diaries since"
-    newcomer_count = round_down_count(service.forecast_cohort(use, 1).consenting_count)
-    newcomer_count -= round_down_count(member_count)
-    if newcomer_count > _MAX_NEWCOMER_SHARE * member_count and not is_extension:
+    joined_count = round_down_count(service.forecast_cohort(use, 1).consenting_count)
+    joined_count -= round_down_count(member_count)
+    if joined_count > _MAX_JOINED_FRACTION * member_count and not is_extension:
         return "residents have joined since"
-    if member_count < (1 - _MAX_LEAVER_SHARE) * population.eligible_count and not is_extension:
+    if member_count < (1 - _MAX_DEPARTED_FRACTION) * population.eligible_count and not is_extension:
         return "residents have left since"
     return ""
 

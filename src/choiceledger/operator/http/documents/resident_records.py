@@ -111,7 +111,8 @@ def create_confirmation(
 ) -> Confirmation:
     """State the request of public_key that took effect at commit_index.
 
-    A merge after a vouch can apply a grant and then a revocation. request_type selects one.
+    A merge after a forced recovery can apply a grant and then a revocation. request_type selects
+    one.
     """
     [log_entry] = service.read_entries(commit_index, commit_index + 1, max_bytes=1)
     if isinstance(entry := decode_entry(log_entry.payload), ResidentSigned):

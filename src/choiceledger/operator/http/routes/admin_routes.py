@@ -1,4 +1,4 @@
-"""Credentials, membership, vouching, limits and cancellation. Each request is safe to repeat."""
+"""Credentials, membership, forced recovery, limits and cancellation. All are idempotent."""
 
 import difflib
 import logging

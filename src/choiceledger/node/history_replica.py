@@ -1,6 +1,6 @@
-"""Keeps a copy of the residents' rule changes and spending, and returns it after a vouch.
+"""Copies the residents' rule changes and spending, and returns them after a forced recovery.
 
-The copy follows the ledger of one vouch number. Once the ledger has a later number, the node
+The copy follows the ledger of one recovery number. Once the ledger has a later number, the node
 returns the whole copy before it enrols anyone or starts a session, and only then follows again.
 Nobody leaves the copy, because a restored ledger may have them on another node, or on none.
 """
@@ -20,7 +20,7 @@ from choiceledger.protocol.sync import HistoryPage, HistoryRequest
 _RETRY_INTERVAL_MS, _URGENT_RETRY_INTERVAL_MS = 15_000, 3000
 
 
-class HistoryKeeper:
+class HistoryReplica:
     """revision advances whenever the caller must save copy."""
 
     def __init__(
