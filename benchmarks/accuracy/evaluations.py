@@ -39,6 +39,7 @@ TRUE_VALUES, COVARIANCE = np.array([0.4, -0.2]), np.array([[4e-3, -2e-4], [-2e-4
 TRAM = {"tram.like": "bus", "tram.time_bus": "0.6 * time_bus", "tram.nest": "0.5"}
 # 2027-03-01, in seconds since 1970.
 _OPENING = 1_803_859_200
+_GROWTH = 1.05
 PERIODS = "day < '2027-03-01'", "day >= '2027-03-01'"
 
 
@@ -53,6 +54,8 @@ def generate_diaries(resident_count, seed):
     utilities = 3 * habits[1] + 0.3 * (days >= _OPENING) + generator.logistic(size=size)
     times = 2 + distances * generator.uniform(1, 3, size)
     columns = {"day": days, "km": distances, "time_bus": times, "choice": 1.0 * (utilities > 0)}
+    columns["minutes"] = np.round(2 * times)
+    columns["later_km"] = distances * np.where(days >= _OPENING, _GROWTH, 1)
     return Diaries(np.cumulative_sum(lengths, include_initial=True), columns)
 
 
@@ -77,6 +80,11 @@ def compute_table_truths():
         "first.mean.km": distances.mean(),
         "mean.(km / time_bus)": speeds.mean(),
         **{f"quantile.km.{x}[choice=1]": np.quantile(distances, x) for x in (0.1, 0.5, 0.9)},
+        "second_minus_first.quantile.later_km.0.5": (_GROWTH - 1) * np.median(distances),
+        **{
+            f"quantile.minutes.{x}": np.quantile(columns["minutes"], x, method="inverted_cdf")
+            for x in (0.25, 0.5, 0.75)
+        },
     }
 
 
@@ -94,6 +102,12 @@ def create_tasks(seed):
         "differences": TabulationTask((share, mean), between=PERIODS),
         "mean of an expression": TabulationTask((speed,)),
         "quantiles": TabulationTask((quantiles,)),
+        "tied quantiles": TabulationTask(
+            (parse_table("quantiles 0.25, 0.5, 0.75 of minutes(0, 2000)"),)
+        ),
+        "difference of medians": TabulationTask(
+            (parse_table("median later_km(0, 200)"),), between=PERIODS
+        ),
         "new mode": PredictionTask((fit,), TRAM),
     }
 

@@ -25,6 +25,16 @@ def create_task(*tables, **fields):
     return TabulationTask(tuple(map(parse_table, tables)), **fields)
 
 
+def bootstrap_statistics(compute_statistics):
+    """Return the standard deviations over resamples of the residents."""
+    generator, diaries = (
+        np.random.default_rng(0),
+        np.split(np.arange(len(IS_LATER)), DIARIES.offsets[1:-1]),
+    )
+    samples = generator.integers(len(diaries), size=(200, len(diaries)))
+    return np.std([compute_statistics(np.concatenate([diaries[x] for x in y])) for y in samples], 0)
+
+
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
@@ -138,19 +148,55 @@ def test_interval_of_a_noisy_median_covers_it():
     assert compute_coverage(estimates, "quantile.km.0.5", np.median(COLUMNS["km"])) >= 0.9
 
 
+def test_interval_of_a_median_is_as_wide_as_its_sampling_error():
+    row = compute_rows(create_task("median km(0, 200)"), DIARIES)["quantile.km.0.5"]
+    [expected] = bootstrap_statistics(lambda trips: [np.median(COLUMNS["km"][trips])])
+    assert row.standard_error == pytest.approx(expected, rel=0.2)
+
+
+def test_difference_of_medians_has_the_paired_bootstrap_error():
+    def compute_medians(trips):
+        values, is_later = COLUMNS["later_km"][trips], IS_LATER[trips]
+        first, second = np.median(values[~is_later]), np.median(values[is_later])
+        return first, second, second - first
+
+    rows = compute_rows(create_task("median later_km(0, 200)", between=PERIODS), DIARIES)
+    rows = [rows[f"{x}.quantile.later_km.0.5"] for x in ("first", "second", "second_minus_first")]
+    errors = bootstrap_statistics(compute_medians)
+    assert [row.value for row in rows] == pytest.approx(compute_medians(slice(None)), abs=0.01)
+    assert [row.standard_error for row in rows] == pytest.approx(errors, rel=0.25)
+    assert errors[2] < 0.75 * np.hypot(*errors[:2])
+    assert rows[2].lower > 0 and rows[2].p_value < 0.05
+
+
+@pytest.mark.parametrize("expression", ["minutes", "(km > 2)", "(max(km - 10, 0))", "(-minutes)"])
+def test_quantile_of_tied_values_is_exact(expression):
+    task = create_task(f"quantile 0.43 of {expression}(-500, 500)")
+    [row] = compute_rows(task, DIARIES).values()
+    values = eval(expression, COLUMNS | {"max": np.maximum})
+    assert row.value == np.quantile(1.0 * values, 0.43, method="inverted_cdf")
+    assert row.lower <= row.value <= row.upper <= row.lower + 1.01
+
+
+def test_difference_of_quantiles_is_withheld_with_either_of_its_parts():
+    task = create_task("median km(0, 200)", between=("km > 0", "km > 30"))
+    rows = compute_rows(task, DIARIES, 2.0)
+    assert rows["first.quantile.km.0.5"].value == pytest.approx(np.median(COLUMNS["km"]), rel=0.2)
+    assert rows["second_minus_first.quantile.km.0.5"].note == "withheld"
+
+
 @pytest.mark.parametrize(
-    ("table", "between", "message"),
+    ("table", "message"),
     [
-        ("mean (km * 2)", (), "needs a range"),
-        ("mean (km * 2", (), "not closed"),
-        ("quantile km", (), "expected levels"),
-        ("quantile 50 of km", (), "expected levels"),
-        ("quantile 0,5 of km", (), "expected levels"),
-        ("median km(0, 9)", PERIODS, "has no difference"),
-        ("count by (km * 2)", (), "cut points"),
-        ("count by (resident_id > 2)", (), "identifier"),
+        ("mean (km * 2)", "needs a range"),
+        ("mean (km * 2", "not closed"),
+        ("quantile km", "expected levels"),
+        ("quantile 50 of km", "expected levels"),
+        ("quantile 0,5 of km", "expected levels"),
+        ("count by (km * 2)", "cut points"),
+        ("count by (resident_id > 2)", "identifier"),
     ],
 )
-def test_bad_table_is_refused(table, between, message):
+def test_bad_table_is_refused(table, message):
     with pytest.raises(ModelError, match=message):
-        describe_task(create_task(table, between=between))
+        describe_task(create_task(table))

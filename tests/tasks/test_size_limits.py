@@ -68,7 +68,7 @@ def test_result_of_the_most_tables_of_the_largest_size_fits_into_an_entry(templa
             estimate.values += 0.001
             estimate.noise_variances += 1
             estimate.has_absence = np.True_
-        result = table.create_result([*estimator.estimates.values()], (1000, 1000), False)
+        result = table.create_result([*estimator.estimates.values()], (1000, 1000))
         assert len(msgspec.msgpack.encode(result)) <= table.result_bytes
     assert table_count * table.result_bytes < MAX_ENTRY_BYTES
 

@@ -142,6 +142,13 @@ def compute_p_value(z_score: float) -> float:
     return float(2 * scipy.special.ndtr(-abs(z_score)))
 
 
+def add_p_value(row: ResultRow) -> ResultRow:
+    """Return row with the p-value of the hypothesis that its statistic is 0."""
+    if row.value is None or not row.standard_error:
+        return row
+    return msgspec.structs.replace(row, p_value=compute_p_value(row.value / row.standard_error))
+
+
 def create_estimate(
     tables: Sequence[ResultTable], answer: Answer | None, warnings: Sequence[str] = ()
 ) -> Estimate:

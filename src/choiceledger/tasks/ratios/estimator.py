@@ -109,7 +109,8 @@ class RatioEstimator:
     def measure_scales(self) -> QuerySequence[bool]:
         """Return whether any ratio can be measured."""
         ratios = list(self._cell_counts)
-        is_passed = yield from confirm_segments(ratio_queries.count_segments(ratios))
+        sequence = confirm_segments(ratio_queries.count_segments(ratios))
+        is_passed = yield from add_arguments(sequence, self.arguments)
         for ratio in filter(lambda item: item.members, ratios):
             estimate = self.estimates[ratio.name]
             estimate.is_withheld[~is_passed[Part.MEMBERS.format_name(ratio)]] = True

@@ -2,7 +2,6 @@
 
 import dataclasses
 
-import msgspec
 import numpy as np
 
 from choiceledger.model.data.diaries import Diaries
@@ -105,10 +104,7 @@ class Validation(ModelAnalysis):
                 name = segmentation.format_name(f"{statistic}.{mode}", segment)
                 keys = (*segmentation.keys[segment], mode, statistic)
                 row = rows.create_cell_row(name, keys, estimate, (segment, index), limits)
-                if estimate is difference and row.value is not None and row.standard_error:
-                    p_value = rows.compute_p_value(row.value / row.standard_error)
-                    row = msgspec.structs.replace(row, p_value=p_value)
-                table_rows.append(row)
+                table_rows.append(rows.add_p_value(row) if estimate is difference else row)
         key_names = (*segmentation.column_names, "mode", "share")
         estimands = rows.describe_estimands({name: item[0] for name, item in statistics.items()})
         title = segmentation.format_title(_SUBJECT)
