@@ -53,7 +53,7 @@ class Locations(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Every column is named as in the file. docs/node-hosts.md describes the fields.
+    """Every column is named as in the file. docs/diary-files.md describes the fields.
 
     Attributes:
         trip_id: None means the column trip_id, if the file has one.
