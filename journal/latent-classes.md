@@ -68,7 +68,7 @@ and covered 94.0%, the worst 26 of 29. The other fit reported every parameter as
 
 That run preceded the second fix above, and the search that measures a Hessian at every move. Repeated after both, on seeds from 850,000, 179 of 180 fits converged. The five cases
 with 30 covered 95.8%, and the largest error was 3.6. The worst coefficient was the allocation of cross-nested classes, at 24 of 30, which the test with Holm's correction does not reject.
-In both runs the modes' constants were high by 0.1 to 0.6 standard errors on average. I did not find whether the cap causes that.
+In both runs the modes' constants were high by 0.1 to 0.6 standard errors on average. That was the seeds' sampling error: see below.
 
 At epsilon 2 with 20,000 residents, four private fits of each hard case were compared with `pooled` on the same diaries:
 
@@ -80,6 +80,24 @@ At epsilon 2 with 20,000 residents, four private fits of each hard case were com
 | 2 trips a resident | 4 | 2.6 |
 | A class of 5% | 1 | 1.0; the others report it as unidentified |
 | Classes, or cross-nests, that the diaries lack | 0 and 0 | Reported as unidentified |
+
+## The constants are not biased
+
+The six cases of a run shared their seeds, and with them their attributes and the variates of their choices. So a run was one sample of 30, whose mean has a standard
+error of 0.18, and the three constants are correlated as well. The independent likelihood's own maximum shows the same excess on those diaries: 0.22, 0.22 and 0.49
+standard errors for `two_classes` from seed 810,000, and 0.39, 0.42 and 0.54 from 850,000.
+
+On fresh seeds, different for each case, with 20,000 residents at epsilon 2, the table has mean differences in reported standard errors. The oracle caps as many residents as the fit reports.
+
+| Case, fits | Constants minus the generating values (± 0.15) | Minus the capped oracle (± 0.08) | The same without noise, 4 fits |
+|---|---|---|---|
+| `cross_nested`, 53 | -0.03, -0.10, -0.39 | -0.04, 0.00, -0.17 | 0.00, 0.00, 0.01 |
+| `two_classes`, 52 | -0.19, -0.23, -0.18 | -0.10, -0.03, 0.04 | 0.06, 0.02, 0.07 |
+| `classes_by_age`, 52 | 0.16, 0.05, -0.06 | 0.02, 0.04, 0.03 | |
+
+The cap itself moves a constant by at most 0.06. Running the planner without noise was the sharper check: four fits resolve 0.02.
+It did show a small bias elsewhere. Classes' coefficients lie 0.16 to 0.22 standard errors further apart than the capped oracle's, probably because the clipped mean
+trades some bias for less noise. Their intervals covered 94% in these runs. With noise, one nest parameter was 0.27 ± 0.09 above the oracle's, and 0.08 without.
 
 ## `pooled` keeps its own integration
 

@@ -125,10 +125,12 @@ def run_job(
     offline_fraction: float = 0.03,
     thread_count: int = 1,
     earlier_steps: Iterable[StepResult] = (),
+    adds_noise: bool = True,
 ) -> HarnessResult:
     """Run task from earlier_steps to its end, over the residents in rows (default: all).
 
-    The residents in late_rows miss every search query.
+    The residents in late_rows miss every search query. Without adds_noise, the planner still
+    expects noise, so the estimate's error is the bias of its clipping and its differences.
     """
     generator = np.random.default_rng([seed, 1])
     nodes = InProcessNodes(task, [diaries], seed) if isinstance(diaries, Diaries) else diaries
@@ -163,7 +165,7 @@ def run_job(
         cohort, offline_count = nodes.select_cohort(plan, cohort)
         noise = 2 * QUANTIZED_NORM * math.sqrt(NOISE_INFLATION / (2 * RHO_UNIT * plan.rho_units))
         sums = nodes.sum_vectors(plan, cohort, thread_count)
-        sums += np.rint(generator.normal(0, noise, plan.word_count)).astype(np.int64)
+        sums += np.rint(generator.normal(0, noise, plan.word_count)).astype(np.int64) * adds_noise
         accepted_index = decide_step(plan, sums.tolist(), seed, len(steps) + 1)
         unit = plan.clip_norm / QUANTIZED_NORM
         steps.append(

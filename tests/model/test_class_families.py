@@ -5,6 +5,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pytest
+import scipy
 
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.class_families import CLASS_FAMILIES
@@ -94,6 +95,22 @@ def test_private_fit_recovers_the_generating_values_and_shares(name):
     expected = family.compute_class_shares(family.truth, diaries.columns["age"]).mean(axis=1)
     for row, share in zip(rows, expected, strict=False):
         assert abs(row.value - share) < 4 * row.standard_error < 0.08
+
+
+@pytest.mark.parametrize("name", ["cross_nested", "two_classes"])
+def test_constants_of_a_fit_without_noise_are_those_of_the_oracles_maximum(name):
+    family = CLASS_FAMILIES[name]
+    diaries = family.generate_diaries([8] * 8000)
+    task = FitTask(family.model_text)
+    result = run_job(task, diaries, 4.0, 0, offline_fraction=0, adds_noise=False)
+
+    def compute_loss(steps):
+        parameters = result.parameters + steps * result.standard_errors
+        return -family.compute_log_likelihoods(diaries, parameters).sum()
+
+    errors = scipy.optimize.minimize(compute_loss, 0 * family.truth, tol=0.01).x
+    assert np.abs(errors[:3]).max() < 0.15
+    assert np.abs(errors).max() < 0.5
 
 
 def test_class_that_the_diaries_lack_leaves_no_interval_for_a_share():
