@@ -16,6 +16,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [likelihood-method](likelihood-method.md) | Residents occupy SIMD lanes, with no branch on a diary value. The speed target was missed by a factor of 3.5 |
 | [model-families](model-families.md) | One branch-free interpreter evaluates nested, nonlinear and correlated models. Searching in products took a bounded willingness to pay from no coverage to 94% |
 | [latent-classes](latent-classes.md) | A family interface, and classes as an affine map to ordinary models. A class that the diaries lack converged in 8 of 8 fits until a test of the squared difference. `pooled` on the general evaluator was 5 times slower |
+| [class-separation](class-separation.md) | A latent class fit stops within a tenth of its budget if merging its two nearest classes loses too little. The spectrum of the scores' excess variance gives a good start, but no usable test |
 | [generic-evaluator](generic-evaluator.md) | Probes use a subsample of draws, with control variates: a nested mixed logit takes about 3 times the plain one, and a call is 40 times faster |
 | [pooled-estimator](pooled-estimator.md) | The non-private reference uses float64 and analytic derivatives, independently of the kernel |
 | [absence](absence.md) | Presence weights, calibrated to each query's absent nodes, cut the bias from selective absence from up to 15 standard errors to under 0.3. A prior for an outage's region cut the worst error among reliable nodes from 35 to 2.1 |

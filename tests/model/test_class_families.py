@@ -1,5 +1,7 @@
 """Cross-nested and latent class logits, against an independent likelihood."""
 
+import itertools
+import re
 from dataclasses import replace
 
 import msgspec
@@ -242,9 +244,35 @@ def test_32_alternatives_match_a_direct_computation(is_nested):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="classes that the diaries lack use the whole budget")
-def test_fit_of_classes_that_cannot_be_separated_stops_early():
-    diaries = CLASS_FAMILIES["two_classes"].generate_diaries([8] * 8000)
-    result = run_job(FitTask(CLASS_FAMILIES["three_classes"].model_text), diaries, 4.0, 0)
-    spent_units = sum(step.plan.rho_units for step in result.steps)
-    assert spent_units < (spent_units + result.steps[-1].remaining_rho_units) / 10
+@pytest.mark.parametrize(
+    ("name", "generating_values"),
+    [
+        ("three_classes", {}),
+        ("two_classes", {"b_time.a": -0.04, "b_cost.a": -0.6}),
+        ("two_classes", {"c_b": -6}),
+        ("class_without_time", {"c_b": 9}),
+    ],
+    ids=["absent", "close", "small", "absent_with_fixed_value"],
+)
+def test_fit_of_classes_that_cannot_be_separated_stops_early(name, generating_values):
+    """Noise postpones about one stop in five to the end of the search, so 3 of 6 must be early."""
+    source = CLASS_FAMILIES[name if generating_values else "two_classes"]
+    source = replace(source, generating_values=source.generating_values | generating_values)
+    diaries, task = source.generate_diaries([8] * 8000), FitTask(CLASS_FAMILIES[name].model_text)
+    early_results = (
+        x for seed in range(6) if (x := run_job(task, diaries, 4.0, seed)).spent_fraction < 0.1
+    )
+    warnings = [result.estimate.warnings[0] for result in itertools.islice(early_results, 3)]
+    assert len(warnings) == 3
+    assert all(re.search(r"told apart: fit fewer .* [\d,]+ residents", x) for x in warnings)
+
+
+def test_stopped_fit_names_a_least_epsilon_and_converges_well_above_it():
+    values = {"b_time.a": -0.1, "b_time.b": -0.06, "b_cost.a": -0.25, "b_cost.b": -0.4, "c_b": -0.8}
+    family = replace(CLASS_FAMILIES["two_classes"], generating_values=values)
+    diaries, task = family.generate_diaries([8] * 20_000), FitTask(family.model_text)
+    warnings = (run_job(task, diaries, 0.4, seed).estimate.warnings for seed in range(8))
+    matches = (re.search(r"residents or an epsilon of ([\d.]+)", x[0]) for x in warnings if x)
+    epsilon = float(next(filter(None, matches))[1])
+    assert 0.4 < epsilon < 8
+    assert any(run_job(task, diaries, 4 * epsilon, seed).estimate.converged for seed in range(3))

@@ -91,7 +91,9 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         advice = diagnostics.advise_epsilon(session.context.rho_units, deficit)
         return _stop_early(session, scales, f"{_TOO_NOISY} (stopped early; {advice})")
     scales = yield from check_given_start(session, scales)
-    scales, class_shares = yield from search_classes(session, task, scales)
+    if isinstance(classes := (yield from search_classes(session, task, scales)), str):
+        return _stop_early(session, scales, classes)
+    scales, class_shares = classes
     scales = yield from search_linear_parameters(session, scales)
     if session.atlas:
         search = yield from search_surface(session, session.atlas, scales)

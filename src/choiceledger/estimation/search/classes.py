@@ -1,7 +1,8 @@
 """Gives a private fit of a latent class model its units, and a start near the highest maximum.
 
-The ordinary search fits the model with equal classes, and then climbs from several random splits of
-that estimate. The rest of the fit treats the model like any other. See journal/latent-classes.md.
+The ordinary search fits the model with equal classes. A cheap *screening* search then splits them,
+and stops the fit if it cannot separate them. Otherwise the search climbs from there and from random
+splits. The rest of the fit treats the model like any other. See journal/latent-classes.md.
 """
 
 import math
@@ -20,8 +21,18 @@ from choiceledger.estimation.measurement.statistics import FitStatistic
 from choiceledger.estimation.measurement.stencils import Indices
 from choiceledger.estimation.measurement.tails import estimate_mean
 from choiceledger.estimation.nonlinear.comparisons import PAIR_COUNT, measure_pairs
+from choiceledger.estimation.search.class_separation import (
+    ClassGain,
+    Heterogeneity,
+    measure_class_gain,
+    measure_heterogeneity,
+)
 from choiceledger.estimation.search.grids import create_null_parameters
-from choiceledger.estimation.search.optimizer import SearchResult, search_optimum
+from choiceledger.estimation.search.optimizer import (
+    SearchResult,
+    has_spare_iterations,
+    search_optimum,
+)
 from choiceledger.estimation.search.reference_groups import group_terms
 from choiceledger.estimation.search.scaling import Scales, measure_scales
 from choiceledger.estimation.session import FitSession, Procedure
@@ -36,8 +47,13 @@ from choiceledger.queries.results import ResultRow, ResultTable, withhold_undefi
 
 # Nearly every diary is impossible in a class with a coefficient of this size.
 _EXCLUDING_COEFFICIENT = 1e6
-# The fractions of the budget for the search with equal classes, all from splits, and the last.
-_COMMON_FRACTION, _SPLIT_FRACTION, _LAST_FRACTION = 0.03, 0.15, 0.06
+# The screening plans with this part of the budget, which makes its rounds cheaper. Of that part,
+# the search with equal classes may spend the first fraction. A last round and its gain may follow
+# the second, and still end within a tenth of the whole budget.
+_SCREENING_BUDGET_RATIO, _COMMON_FRACTION, _SCREENING_FRACTION = 0.3, 0.06, 0.275
+# The fractions of the whole budget for the searches from all starts, and for the last search.
+_SPLIT_FRACTION, _LAST_FRACTION = 0.15, 0.06
+_MIN_SHARE = 1e-6
 # Classes' coefficients and shares form a curved ridge. As for a lognormal coefficient, no other
 # parameter cancels the change of the Hessian along it, which takes about this fraction of a unit.
 _RIDGE_UNIT_FACTOR = 1 / 3
@@ -145,33 +161,42 @@ def measure_model_scales(session: FitSession, task: FitTask) -> Procedure[Scales
 
 def search_classes(
     session: FitSession, task: FitTask, scales: Scales
-) -> Procedure[tuple[Scales, ClassShares | None]]:
-    """Return scales that start at the highest maximum found, with its classes in order."""
+) -> Procedure[tuple[Scales, ClassShares | None] | str]:
+    """Return scales that start at the highest maximum found, with its classes in order.
+
+    If the fit cannot separate the classes, return its warning instead.
+    """
     model, mixture = session.model, find_mixture(session.model)
     if not mixture:
         return scales, None
     given = np.array(
         [task.start_values.get(x.name, x.value if x.has_start else 0.0) for x in model.parameters]
     )
-    if mixture.has_different_classes(given) and session.is_resumed:
-        starts = given[np.newaxis]
-    else:
-        starts = yield from _choose_starts(session, mixture, scales, given)
+    starts, gain = given[np.newaxis][: mixture.has_different_classes(given)], None
+    if not (len(starts) and session.is_resumed):
+        budget_units = session.context.rho_units
+        session.set_budget(_SCREENING_BUDGET_RATIO * budget_units)
+        heterogeneity = yield from _fit_equal_classes(session, mixture, scales)
+        point, gain = yield from _screen_classes(session, mixture, scales, heterogeneity, starts)
+        session.set_budget(budget_units)
+        if gain.is_insufficient and has_spare_iterations(session):
+            return gain.describe_requirement(session)
+        splits = yield from _draw_splits(session, mixture, scales, heterogeneity.point)
+        starts = np.vstack([starts, point, splits])
     searches = list[SearchResult]()
     for start in starts:
         limit = session.spent_fraction + _SPLIT_FRACTION / len(starts)
         searches.append(
             (yield from search_optimum(session, replace(scales, start=start), limit, True))
         )
-    points = np.array([session.round_parameters(item.point) for item in searches])
-    gains = np.zeros(len(points))
-    if len(points) > 1:
-        pairs = np.array([np.tile(points[0], (len(points) - 1, 1)), points[1:]])
-        gains[1:], _ = yield from measure_pairs(session, pairs, 1.0, _GAIN_NOISE)
-    search = searches[gains.argmax()]
+    search = searches[(yield from _find_best_point(session, [item.point for item in searches]))]
     units = scales.units * np.where(mixture.is_class_specific, _RIDGE_UNIT_FACTOR, 1)
     last = replace(scales, start=search.point, basis=search.basis.axes, units=units)
     search = yield from search_optimum(session, last, session.spent_fraction + _LAST_FRACTION, True)
+    if gain and not gain.is_sufficient and has_spare_iterations(session):
+        gain = yield from _measure_gain(session, mixture, search.point, heterogeneity)
+        if gain.is_insufficient:
+            return gain.describe_requirement(session)
     point, jacobian = mixture.order_classes(search.point, given, scales.units)
     axes = jacobian @ search.basis.axes
     shares = yield from _measure_shares(session, mixture, scales, session.round_parameters(point))
@@ -219,12 +244,10 @@ def report_classes(session: FitSession, shares: ClassShares | None, estimate: Es
     return msgspec.structs.replace(estimate, tables=(*estimate.tables, table))
 
 
-def _choose_starts(
-    session: FitSession, mixture: ClassMixture, scales: Scales, given: FloatArray
-) -> Procedure[FloatArray]:
-    """Return the splits of the estimate with equal classes that gain most, and any given start."""
-    class_model = mixture.class_model
-    sources = np.array([np.argmax(mixture.owners == x) for x in range(len(class_model.parameters))])
+def _fit_equal_classes(
+    session: FitSession, mixture: ClassMixture, scales: Scales
+) -> Procedure[Heterogeneity]:
+    class_model, sources = mixture.class_model, mixture.owned_indices
     inner_scales = replace(
         _select_parameters(scales, sources),
         lower=class_model.lower_bounds,
@@ -234,19 +257,76 @@ def _choose_starts(
     inner = session.create_inner(
         class_model, session.incumbent[sources] + inner_scales.units / 100, None
     )
-    search = yield from session.run_converted(
-        search_optimum(inner, inner_scales, session.spent_fraction + _COMMON_FRACTION, True),
-        inner,
-        lambda plan: _replace_candidates(
-            session, plan, mixture.tie_classes(derive_candidates(plan))
-        ),
-        lambda values: values[sources],
+
+    def fit_class_model() -> Procedure[Heterogeneity]:
+        limit = inner.spent_fraction + _COMMON_FRACTION
+        search = yield from search_optimum(inner, inner_scales, limit, True)
+        return (yield from measure_heterogeneity(inner, inner_scales, search, mixture.is_discrete))
+
+    return (
+        yield from session.run_converted(
+            fit_class_model(),
+            inner,
+            lambda plan: _replace_candidates(
+                session, plan, mixture.tie_classes(derive_candidates(plan))
+            ),
+            lambda values: values[sources],
+        )
     )
-    starts = mixture.draw_starts(search.point, inner_scales.units, session.generator, PAIR_COUNT)
-    pairs = np.array([np.tile(mixture.tie_classes(search.point), (PAIR_COUNT, 1)), starts])
+
+
+def _screen_classes(
+    session: FitSession,
+    mixture: ClassMixture,
+    scales: Scales,
+    heterogeneity: Heterogeneity,
+    given_starts: FloatArray,
+) -> Procedure[tuple[FloatArray, ClassGain]]:
+    """Search until the class gain is sufficient, or the screening's budget is spent."""
+    splits = heterogeneity.create_splits(mixture)
+    is_exchangeable = mixture.list_relabelings(splits[0])[1].all()
+    starts = [*splits[: 1 if is_exchangeable else 2], *given_starts]
+    scales = replace(scales, start=starts[(yield from _find_best_point(session, starts))])
+    while True:
+        search = yield from search_optimum(session, scales, _SCREENING_FRACTION, True)
+        gain = yield from _measure_gain(session, mixture, search.point, heterogeneity)
+        is_exhausted = session.spent_fraction > _SCREENING_FRACTION
+        if gain.is_sufficient or is_exhausted or not has_spare_iterations(session):
+            return search.point, gain
+        scales = replace(scales, start=search.point, basis=search.basis.axes)
+
+
+def _measure_gain(
+    session: FitSession, mixture: ClassMixture, point: FloatArray, heterogeneity: Heterogeneity
+) -> Procedure[ClassGain]:
+    if len(mixture.classes.expressions) == 1:
+        shares = _compute_constant_shares(mixture, point).values
+    else:
+        block = Block("class_shares", len(mixture.class_jacobians), 1.0, _SHARE_BUDGET_LIMITS[0])
+        releases, _ = yield from session.run_query(FitStatistic((block,)), [point])
+        shares = np.maximum(*releases[block.name].sum_layers())
+    shares, hessian = shares.clip(_MIN_SHARE) / shares.sum(), heterogeneity.negative_hessian
+    return (yield from measure_class_gain(session, mixture, point, shares, hessian))
+
+
+def _find_best_point(session: FitSession, points: list[FloatArray]) -> Procedure[int]:
+    """Return the index of the highest log-likelihood."""
+    gains, (first, *others) = np.zeros(len(points)), map(session.round_parameters, points)
+    if others:
+        pairs = np.array([[first] * len(others), others])
+        gains[1:], _ = yield from measure_pairs(session, pairs, 1.0, _GAIN_NOISE)
+    return int(gains.argmax())
+
+
+def _draw_splits(
+    session: FitSession, mixture: ClassMixture, scales: Scales, common: FloatArray
+) -> Procedure[FloatArray]:
+    """Return the random splits of common that gain most: one fewer than there are classes."""
+    units = scales.units[mixture.owned_indices]
+    starts = mixture.draw_starts(common, units, session.generator, PAIR_COUNT)
+    pairs = np.array([np.tile(mixture.tie_classes(common), (PAIR_COUNT, 1)), starts])
     gains, _ = yield from measure_pairs(session, pairs, math.sqrt(PAIR_COUNT), 10 * _GAIN_NOISE)
-    starts = starts[np.argsort(-gains)[: len(mixture.class_jacobians)]]
-    return np.vstack([given, starts]) if mixture.has_different_classes(given) else starts
+    return starts[np.argsort(-gains)[: len(mixture.class_jacobians) - 1]]
 
 
 def _measure_shares(

@@ -30,6 +30,8 @@ MAX_MEMBERSHIP_COEFFICIENT_COUNT = 31
 # A start's classes differ from the common estimate by about this fraction of it, or of its unit.
 _RELATIVE_DEVIATION, _MIN_DEVIATION = 0.6, 0.3
 _RELATIVE_ROUNDING = 1e-9
+# This change of a membership utility leaves its class without residents.
+_REMOVING_UTILITY = -10.0
 _DISTINCTION_LEVEL = 0.001
 INDISTINCT_WARNING = (
     "not identified by these data: {} (two classes cannot be told apart; fit fewer classes)"
@@ -147,6 +149,8 @@ class ClassMixture:
         class_model: one class, in which every discrete coefficient is free and unbounded.
         owners: for each parameter, its coefficient's index among the class model's parameters,
             or -1 if it belongs to a membership.
+        owned_indices: for each of the class model's parameters, the first index that it owns.
+        is_discrete: flags the class model's parameters that differ between the classes.
         is_class_specific: flags the parameters of memberships, and those of one class alone.
         class_jacobians: shape (C, class parameter count, parameter count).
         membership_jacobians: shape (C, M, parameter count).
@@ -172,10 +176,11 @@ class ClassMixture:
                 table[index, column] += rows[name] if name else units[-1]
         self._table, self._split = table, len(free)
         self.class_jacobians, self.membership_jacobians = np.hsplit(table[..., :-1], [len(free)])
-        self._is_discrete = np.ptp(table[:, : len(free)], axis=0).any(axis=1)
+        self.is_discrete = np.ptp(table[:, : len(free)], axis=0).any(axis=1)
         self.is_class_specific = self.class_jacobians.any(axis=1).sum(axis=0) <= 1
         is_owner = self.class_jacobians.any(axis=0)
         self.owners: NDArray[np.int64] = np.where(is_owner.any(axis=0), is_owner.argmax(axis=0), -1)
+        self.owned_indices: NDArray[np.int64] = is_owner.argmax(axis=1)
 
     def split_candidates(self, candidates: Array) -> Array:
         """Return shape (C, L, class parameter count), for candidates (L, parameter count)."""
@@ -202,9 +207,30 @@ class ClassMixture:
         deviations = generator.normal(size=(count, len(self._table), len(class_values)))
         deviations -= deviations.mean(axis=1, keepdims=True)
         deviations *= np.maximum(_RELATIVE_DEVIATION * np.abs(class_values), _MIN_DEVIATION * units)
-        # A parameter that all classes share gets the sum of their deviations, which is 0.
-        changes = np.einsum("lck,ckp->lp", deviations, self.class_jacobians)
-        return self._apply_bounds(self.tie_classes(class_values) + changes)
+        return self.shift_classes(self.tie_classes(class_values), deviations)
+
+    def shift_classes(self, values: Array, changes: Array) -> Array:
+        """Add changes (..., C, class parameter count) to the classes' free discrete parameters."""
+        steps = np.einsum("...ck,ckp->...p", changes * self.is_discrete, self.class_jacobians)
+        return self._apply_bounds(values + steps)
+
+    def merge_classes(self, values: Array, shares: Array, pair: list[int]) -> Array:
+        """Give both classes in pair the mean of their coefficients, weighted by shares.
+
+        If fixed values or bounds keep them apart, also remove the smaller class.
+        """
+        class_values = self.split_candidates(values[np.newaxis])[:, 0]
+        changes = np.zeros_like(class_values)
+        changes[pair] = np.average(class_values[pair], 0, shares[pair]) - class_values[pair]
+        values = self.shift_classes(values, changes)
+        first, second = self.split_candidates(values[np.newaxis])[pair]
+        if np.allclose(first, second, atol=0):
+            return values
+        utilities = np.zeros(self.membership_jacobians.shape[:2])
+        utilities[pair[shares[pair].argmin()], 0] = _REMOVING_UTILITY
+        jacobians = self.membership_jacobians - self.membership_jacobians.mean(axis=0)
+        steps = np.linalg.lstsq(np.vstack([*jacobians]), utilities.ravel())[0]
+        return self._apply_bounds(values + steps)
 
     def list_relabelings(self, values: Array) -> tuple[Array, NDArray[np.bool]]:
         """Return the parameters nearest to each permutation of the classes, the identity first.
@@ -228,7 +254,7 @@ class ClassMixture:
         if self.has_different_classes(start):
             keys = np.square((results - start) / units)[:, self.owners >= 0].sum(axis=1)
         else:
-            keys = self.split_candidates(results)[..., self._is_discrete].transpose(2, 0, 1)
+            keys = self.split_candidates(results)[..., self.is_discrete].transpose(2, 0, 1)
         index = np.lexsort(keys.reshape(-1, len(results))[::-1])[0]
         return results[index], inverse @ tables[is_exact][index, :, :-1]
 
