@@ -195,6 +195,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A late departure missed a regional coefficient](bug-late-departure-regional-coefficient.md)
 - [A bound against the true sign gave a local maximum](bug-local-maximum-at-bound.md)
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
+- [Noise made some fits to a precision several times dearer](bug-noise-multiplies-cost.md)
 - [Noise let wrong fits pass the information test](bug-noise-passes-information-test.md)
 - [An outage was measured against all residents](bug-outage-of-concentrated-information.md)
 - [A large attribute of a few residents spoiled every parameter](bug-hidden-large-attribute.md)

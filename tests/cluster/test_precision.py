@@ -34,7 +34,7 @@ def assert_near_truth(parameters):
 def test_fit_spends_a_small_part_of_its_cap(cluster, base):
     assert base.converged and base.statistics["precision"].value < 1.6
     plan = cluster.client.plan(MODEL_TEXT, precision=1.5, **CAP)
-    assert plan.rho / 3 < base.rho_spent and base.epsilon_spent < 25
+    assert plan.rho / 2 < base.rho_spent and base.epsilon_spent < 25
     assert plan.cap_epsilon == base.epsilon == 50
     allowance = plan.remaining_allowances[0]
     assert allowance.fit_count == int(allowance.rho / plan.rho)

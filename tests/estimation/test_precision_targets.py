@@ -64,6 +64,12 @@ def test_cost_follows_the_precision_and_not_the_cap():
     assert compute_cost(1.5, 60.0) == pytest.approx(compute_cost(1.5), rel=0.05)
 
 
+def test_noise_does_not_multiply_the_cost():
+    """A marginal layer (seeds 6 and 78) or a noisy Hessian (184) once cost 3 to 5 times more."""
+    costs = [count_units(run_fit(1.5, seed)) for seed in (*range(16), 78, 184)]
+    assert max(costs) < 2.5 * np.median(costs)
+
+
 def test_fit_that_cannot_reach_its_precision_stops_early_and_names_the_cost():
     """The attributes have a heavy tail, which no public count shows."""
     costs = generate_binary_diaries().columns["cost"]
@@ -95,10 +101,17 @@ def test_extension_pays_only_for_the_missing_precision():
     bases = [run_fit(1.5, seed) for seed in range(8)]
     results = [extend_fit(base, 1.3) for base in bases]
     assert all(x.estimate.converged and measure_width(x) < 1.15 * 1.3 for x in results)
-    # A fit whose noise passes for a tail costs several times more, so means say little.
+    cold_units = sum(count_units(run_fit(1.3, seed)) for seed in range(8))
+    assert sum(map(count_units, results)) < 0.7 * cold_units
     totals = [count_units(x) + count_units(y) for x, y in zip(bases, results, strict=True)]
     assert np.median(totals) < 1.25 * np.median([count_units(run_fit(1.3, x)) for x in range(8)])
     assert not any(step.plan.is_search for result in results for step in result.steps)
+
+
+def test_extension_of_a_precise_fit_costs_under_a_tenth_of_it():
+    base = run_fit(1.1, 0)
+    result = extend_fit(base, 1.5)
+    assert result.estimate.converged and count_units(result) < count_units(base) / 10
 
 
 @pytest.mark.parametrize("base_epsilon", [2.0, 15.0])
@@ -123,6 +136,8 @@ def test_extension_completes_a_fit_whose_iterations_ran_out():
     assert not base.estimate.converged
     result = extend_fit(base, None, epsilon=0.5)
     assert result.estimate.converged and not any(step.plan.is_search for step in result.steps)
+    cold = run_job(LOGIT_TASK, generate_binary_diaries(), 0.5, 0)
+    assert measure_width(result) < measure_width(cold)
 
 
 def test_extension_describes_those_who_remain():

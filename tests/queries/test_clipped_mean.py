@@ -101,6 +101,15 @@ def test_detectable_residents_beyond_the_cap_are_reported_as_excess():
     assert sum(x.excess.any() for x in estimate_means(draw_vectors("normal", 6))) <= 2
 
 
+@pytest.mark.parametrize(("deviation_count", "is_excess"), [(5.5, False), (9.0, True)])
+def test_excess_in_a_far_layer_needs_stronger_evidence(deviation_count, is_excess):
+    """Of 6 values, noise has a norm of 5.5 standard deviations with a probability of 3.5e-5."""
+    [release] = draw_releases(draw_vectors("normal", 6), count=1)
+    release.layers[3:] = 0
+    release.layers[9, 0] = deviation_count * release.sum_layers(10)[1]
+    assert estimate_clipped_mean(release, capped_share=0.05).excess.any() == is_excess
+
+
 @pytest.mark.parametrize(("layer_count", "knot_ratio"), [(24, 4.0), (12, 8.0), (1, 2.0)])
 def test_mean_is_plain_without_noise(layer_count, knot_ratio):
     vectors = draw_vectors("lognormal", 3)

@@ -379,7 +379,9 @@ def _measure_excess(
     changes = (np.tri(len(layers)) * code.loadings)[first_count:, None] - weights
     noises = noise * np.linalg.norm(changes, axis=2, keepdims=True).clip(1e-100)
     squares = [np.sum(_combine_layers(x, layers, direction) ** 2) for x in changes / noises]
-    if max(squares, default=0) < scipy.special.chdtri(size, _EXCESS_LEVEL / len(layers)):
+    # As in _detect_layers, a false excess costs more with each layer, so its chance must fall.
+    levels = _EXCESS_LEVEL / len(layers) / 2.0 ** np.arange(len(squares))
+    if not (squares > scipy.special.chdtri(size, levels)).any():
         return np.zeros(size), 0.0
     index = min(max(int(np.argmax(squares)) + 1, tail.layer_count - first_count), len(squares) - 1)
     return _combine_layers(changes[index], layers, direction), float(noises[index].max())

@@ -30,6 +30,8 @@ _SAFE_DEFICIT = 1 / 4
 # If absent residents alone exceed the precision, noise is still allowed this part of its variance.
 _MIN_NOISE_FRACTION = 1 / 4
 _MAX_VARIANCE_FACTOR = 1e9
+# In standard deviations of the outer products' noise, the excess that is taken for noise.
+_EXCESS_NOISE_RATIO = 1.5
 
 
 def compute_noise_variance(session: FitSession, active_fraction: float = 1.0) -> float:
@@ -59,8 +61,24 @@ def forecast_typical_cost(first_budget: int, usable_percent: float | None) -> in
     return math.ceil(min(units, MAX_JOB_RHO_UNITS))
 
 
+def estimate_non_private_errors(inference: Inference) -> FloatArray:
+    """Return the sampling errors, without an excess over the Hessian's that noise explains.
+
+    An interval must allow for that excess, but it must not pass for a precision.
+    """
+    releases = (
+        x.releases["score_outer_product"] for x in inference.derivatives.hessian_measurements
+    )
+    variances = inference.sampling_errors**2
+    noise = _EXCESS_NOISE_RATIO * variances * sum(x.noise[0] ** -2 for x in releases) ** -0.5
+    excess = (variances - np.diag(inference.inverse_hessian)).clip(0)
+    errors: FloatArray = np.sqrt(variances - excess * (noise / np.maximum(excess, noise)) ** 2)
+    return errors
+
+
 def measure_precision(inference: Inference) -> float:
-    return float(np.median(_compute_reported_errors(inference) / inference.sampling_errors))
+    ratios = _compute_reported_errors(inference) / estimate_non_private_errors(inference)
+    return float(np.median(ratios))
 
 
 def _compute_reported_errors(inference: Inference) -> FloatArray:
@@ -71,7 +89,7 @@ def compute_variance_factor(inference: Inference, precision: float) -> float:
     """Return the factor by which the noise's variance must fall for precision, or 1."""
     others = (inference.standard_errors**2 - inference.noise_errors**2).clip(0)
     noise = _compute_reported_errors(inference) ** 2 - others
-    noise, others = np.array([noise, others]) / inference.sampling_errors**2
+    noise, others = np.array([noise, others]) / estimate_non_private_errors(inference) ** 2
     others = np.minimum(others, precision**2 - _MIN_NOISE_FRACTION * (precision**2 - 1))
 
     def compute_excess(log_factor: float) -> float:

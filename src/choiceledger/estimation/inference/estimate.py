@@ -262,7 +262,7 @@ def _compute_gradient_covariance(
     withheld_gradient = damping @ step
     extrapolation = step - derivatives.offset
     # Where the likelihood is flattening, the pooled Hessian is too large and the step too short.
-    loss = derivatives.measure_curvature_loss(derivatives.basis.axes @ extrapolation)
+    loss = derivatives.measure_curvature_loss(derivatives.basis.axes @ extrapolation, INTERVAL_Z)
     # `Nonlinearity` accounts for a fall by more than a factor of e.
     remainder = min(loss, 1) * hessian.floor_matrix() @ extrapolation
     step_remainders = derivatives.nonlinearity.compute_remainders(step)

@@ -58,14 +58,18 @@ class PooledDerivatives:
     recent_changed_share: float
     hessian_measurements: Sequence[Measurement]
 
-    def measure_curvature_loss(self, step: FloatArray) -> float:
-        """Return the fall in the log of the curvature along step, from the first to the last."""
-        first, last = (
-            (components := item.basis.convert_step(step))
-            @ item.negative_hessian.floor_matrix()
-            @ components
-            for item in (self.hessian_measurements[0], self.hessian_measurements[-1])
-        )
+    def measure_curvature_loss(self, step: FloatArray, critical_z: float = 0.0) -> float:
+        """Return the fall in the log of the curvature along step, from the first to the last.
+
+        The fall is first reduced by critical_z standard deviations of its noise.
+        """
+        curvatures, variance = [], 0.0
+        for item in (self.hessian_measurements[0], self.hessian_measurements[-1]):
+            hessian = item.negative_hessian
+            squares = (item.basis.convert_step(step) @ hessian.vectors) ** 2
+            curvatures.append(squares @ hessian.floor_values())
+            variance += float(2 * squares @ hessian.variances @ squares)
+        first, last = curvatures[0], curvatures[1] + critical_z * math.sqrt(variance)
         return math.log(first / last) if first > last else 0.0
 
     def estimate_active_fractions(self, directions: FloatArray) -> FloatArray:

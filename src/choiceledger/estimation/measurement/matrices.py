@@ -160,14 +160,15 @@ def estimate_matrix(release: Release, trusts_basis: bool = False) -> MatrixEstim
 
     A layer counts if its trace or its largest eigenvalue is significant. The first is taken as it
     is, and each later one is denoised toward a multiple of the sum of the earlier ones. With
-    trusts_basis, the first is also denoised, toward a multiple of the identity. That is a prior,
-    so the Hessian behind an interval must not use it.
+    trusts_basis, the first is also denoised, toward a multiple of the identity, and a marginal
+    layer is shrunk. Those are priors, so the Hessian behind an interval must not use them.
     """
     layers, noise = unpack_layers(release), release.noise
     size = layers.shape[1]
     trace_p_values = scipy.special.ndtr(-np.linalg.trace(layers) / noise / math.sqrt(size))
     spike_p_values = _compute_spike_p_values(np.linalg.eigvalsh(layers) / noise[:, None])[:, -1]
-    layer_count = count_detected_layers(np.minimum(trace_p_values, spike_p_values))
+    p_values = np.minimum(trace_p_values, spike_p_values)
+    layer_count = count_detected_layers(p_values)
     if trusts_basis:
         multiple, rest, _ = _denoise_layer(layers[0], noise[0], np.ones(size), is_first=True)
         layers[0] = multiple * np.eye(size) + rest
@@ -184,6 +185,11 @@ def estimate_matrix(release: Release, trusts_basis: bool = False) -> MatrixEstim
             multiple, denoised, denoised_gains = _denoise_layer(
                 layer - rest, noise[index], values * is_target
             )
+            if trusts_basis:
+                # A layer that has barely passed its test owes most of its size to noise.
+                deviations = scipy.special.ndtri([_compute_test_level(0), p_values[index]])
+                factor = 1 - (deviations[0] / min(deviations)) ** 2
+                multiple, denoised = factor * multiple, factor * denoised
             rest, gains = rest + denoised, np.maximum(gains, denoised_gains)
             growth += multiple * is_target
         elif gains.any():

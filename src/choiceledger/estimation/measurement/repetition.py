@@ -44,6 +44,10 @@ def prepare_repetition(session: FitSession, scales: Scales, estimation: Estimati
         need = max(need, 2 * spent_units)
     elif is_failed.all() or need < spent_units or targets.is_precise(inference, precision):
         return False
+    else:
+        # The earlier rounds had forecast spent_units, so the new need is partly noise. Another
+        # round can make up for too low a budget, but nothing returns an excess.
+        need = math.sqrt(need * spent_units)
     floor = (1 + 2 * _MIN_ROUND_FRACTION) * spent_units
     session.set_budget(np.clip(need, floor, MAX_BUDGET_GROWTH * spent_units))
     return True

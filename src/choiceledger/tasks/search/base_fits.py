@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from choiceledger.estimation.budget.targets import estimate_non_private_errors
 from choiceledger.estimation.inference.nonlinearity import widen_covariance
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession
@@ -24,6 +25,7 @@ class BaseFit:
         axes: as columns. Of all whitening axes, they are the nearest to the parameters' ridges.
         gradient: at point. It and the covariances are along axes.
         covariance: of the whole error in gradient. The next two are parts of it.
+        sampling_ratio: the median non-private error over that of sampling_covariance.
         hessian_error: the relative error of the Hessian along a typical direction.
         is_determined: whether each parameter has a standard error.
         active_fractions: the fraction of the residents who determine each parameter.
@@ -41,6 +43,7 @@ class BaseFit:
     covariance: FloatArray
     sampling_covariance: FloatArray
     outage_covariance: FloatArray
+    sampling_ratio: float
     hessian_error: float
     is_determined: Mask
     active_fractions: FloatArray
@@ -95,6 +98,9 @@ def create_base_fit(
         covariance=compute_sandwich_covariance(to_axes, covariance),
         sampling_covariance=compute_sandwich_covariance(to_axes, inference.sampling_covariance),
         outage_covariance=compute_sandwich_covariance(to_axes, inference.outage_covariance),
+        sampling_ratio=float(
+            np.median(estimate_non_private_errors(inference) / inference.sampling_errors)
+        ),
         hessian_error=float(np.median(derivatives.negative_hessian.compute_relative_errors())),
         is_determined=np.isfinite(errors),
         active_fractions=inference.active_fractions,

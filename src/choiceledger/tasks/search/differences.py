@@ -64,8 +64,8 @@ def choose_target_variance(base: BaseFit, precision: float | None, min_fraction:
     """
     variance = float(np.diag(base.covariance).mean())
     if precision:
-        allowed = precision**2 * float(np.diag(base.sampling_covariance).mean()) - variance
-        return max(allowed, min_fraction * variance)
+        sampling_variance = base.sampling_ratio**2 * float(np.diag(base.sampling_covariance).mean())
+        return max(precision**2 * sampling_variance - variance, min_fraction * variance)
     noise = float(np.diag(base.noise_covariance).mean())
     return min(max(noise, _MIN_ADDED_VARIANCE * variance), _MAX_ADDED_VARIANCE * variance)
 

@@ -312,7 +312,12 @@ class MemberSearch:
             ),
             covariance=pack_triangle(products * covariance),
             warnings=tuple(warnings),
-            statistics={"precision": (float(np.median(errors / np.sqrt(np.diag(sampling)))), 0.0)},
+            statistics={
+                "precision": (
+                    float(np.median(errors / np.sqrt(np.diag(sampling)))) / base.sampling_ratio,
+                    0.0,
+                )
+            },
             estimand=base.estimate.estimand,
             outage_covariance=pack_triangle(products * outage) if outage.any() else b"",
             quadratic=base.estimate.quadratic
