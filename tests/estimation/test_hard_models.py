@@ -112,16 +112,19 @@ def fit_wide_rare_constant(seed):
 
 
 @pytest.mark.parametrize(
-    "seed",
+    ("seed", "fit_count", "max_error"),
     [
-        pytest.param(12, marks=pytest.mark.xfail(strict=False, reason="the hidden tail is wide")),
-        248,
+        pytest.param(
+            12, 1, 0.5, marks=pytest.mark.xfail(strict=False, reason="the hidden tail is wide")
+        ),
+        (248, 3, 0.3),
     ],
 )
-def test_narrow_normal_coefficients_are_estimated_from_two_trips_each(seed):
+def test_narrow_normal_coefficients_are_estimated_from_two_trips_each(seed, fit_count, max_error):
     case = generate_case(seed)
-    result = run_job(FitTask(case.model_text), case.diaries, case.epsilon, seed)
-    assert_near(result, [case.truth[name] for name in result.parameter_names], 0.5)
+    task = FitTask(case.model_text)
+    results = [run_job(task, case.diaries, case.epsilon, seed + x) for x in range(fit_count)]
+    assert_typically_near(results, [case.truth[x] for x in results[0].parameter_names], max_error)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
