@@ -284,7 +284,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
 - [On Python 3.11.2, a client gave up after a dropped handshake](bug-dropped-handshake-on-early-python.md)
-- [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
+- [Floods of handshakes made revocations fail](bug-handshake-floods.md)
 - [A cancelled dial ended a starting operator](bug-retired-address-crashes-operator.md)
 
 ### `ledger/`

@@ -46,3 +46,11 @@ def test_burst_of_one_key_is_divided_among_classes(monkeypatch, arguments, expec
 def test_invalid_job_count_is_named(value):
     with pytest.raises(HttpError, match="job_count"):
         RECORD_ROUTE.request_class(create_call({"job_count": value}))
+
+
+@pytest.mark.parametrize(("resident_index", "expected_count"), [(0, 1), (None, 0)])
+def test_only_an_enrolled_key_gives_its_address_priority(resident_index, expected_count):
+    call = create_call({}, resident_index=resident_index)
+    RECORD_ROUTE.request_class(call)
+    expected = mock.call(call.request.protocol.source, bytes(SigningKey(bytes(32)).verify_key))
+    assert call.service.source_history.record_resident.mock_calls == [expected] * expected_count

@@ -337,16 +337,16 @@ def test_addresses_of_a_flooding_network_count_as_active():
     assert history.count_connections(sources[-1]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one address's clients look alike")
 @with_network
-async def test_flood_that_fills_the_queue_admits_a_resident_of_its_own_address(network):
+async def test_flood_that_fills_the_queue_refuses_its_own_address_and_admits_another(network):
+    """A closed connection tells the resident's client at once that it has sent nothing."""
     set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=0, MAX_QUEUED_CONNECTION_COUNT=5)
     [server] = await start_dedicated_listeners(network, 1)
     flood = open_silent_connections(network, server, ["127.0.0.1"] * 40)
-    resident = open_silent_connections(network, server, ["127.0.0.1"])
+    resident, retry = open_silent_connections(network, server, ["127.0.0.1", "127.1.0.1"])
     flood += open_silent_connections(network, server, ["127.0.0.1"] * 40)
-    await wait_until(lambda: count_closed([*flood, *resident]) == 61)
-    assert count_closed(resident) == 0
+    await wait_until(lambda: count_closed([*flood, resident, retry]) == 62)
+    assert (count_closed([resident]), count_closed([retry])) == (1, 0)
 
 
 def record_handshakes(history, source, started_count, completed_count):
@@ -364,9 +364,24 @@ def test_busy_address_precedes_a_flooding_one_that_completes_some_handshakes():
     assert history.count_connections("127.0.0.1") < history.count_connections("127.1.0.1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a flood looks like residents")
-def test_busy_address_precedes_a_flooding_one_that_completes_every_handshake():
+@pytest.mark.parametrize("flood_count", [1, 4, 100])
+def test_busy_address_precedes_a_flooding_one_that_completes_every_handshake(flood_count):
     history = SourceHistory()
-    record_handshakes(history, "127.0.0.1", 1500, 1500)
-    record_handshakes(history, "127.1.0.1", 4, 4)
+    record_handshakes(history, "127.0.0.1", 1500, 1470)
+    record_handshakes(history, "127.1.0.1", flood_count, flood_count)
+    for index in range(250):  # A browser opens up to 6 connections.
+        history.record_resident("127.0.0.1", bytes([index]))
     assert history.count_connections("127.0.0.1") < history.count_connections("127.1.0.1")
+
+
+def test_flood_gains_no_priority_from_one_key_or_from_the_residents_of_its_address():
+    history = SourceHistory()
+    flooding_sources = "127.1.0.1", "127.2.0.1", "127.3.0.1"
+    for source, count in zip(flooding_sources, (100, 4, 10_000), strict=True):
+        record_handshakes(history, source, count, count)
+        for _ in range(count):
+            history.record_resident(source, b"key")
+    for index in range(250):
+        history.record_resident(flooding_sources[-1], bytes([index]))
+    history.record_connection("127.0.0.1", 0)
+    assert min([*flooding_sources, "127.0.0.1"], key=history.count_connections) == "127.0.0.1"

@@ -125,6 +125,7 @@ class TlsListener:
         context: ContextSource,
         create_protocol: Callable[[], asyncio.BaseProtocol],
         dedicated_process: DedicatedProcess | None = None,
+        history: SourceHistory | None = None,
     ) -> None:
         self._dedicated_process = dedicated_process
         self._capacity_factor = DEDICATED_CAPACITY_FACTOR if dedicated_process else 1
@@ -143,7 +144,7 @@ class TlsListener:
         # No queue is empty. The first source is the next in the round robin.
         self._queues: dict[str, collections.deque[_QueuedConnection]] = {}
         self._queued_count = 0
-        self._history = SourceHistory()
+        self._history = history or SourceHistory()
         # For each source in _queues, its count in _history as of its latest event.
         self._connection_counts: dict[str, float] = {}
         self._is_priority_turn = False

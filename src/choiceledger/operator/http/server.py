@@ -93,7 +93,7 @@ async def serve_http(service: HttpService, settings: HttpSettings) -> None:
         calls = [(PROBE_INTERVAL_SECONDS, monitor.probe_readiness)]
     sockets = [socket.socket(fileno=descriptor) for descriptor in settings.descriptors]
     process = DedicatedProcess(settings.process_index, settings.process_count, service.is_lagging)
-    listener = TlsListener(sockets, context, create_protocol, process)
+    listener = TlsListener(sockets, context, create_protocol, process, service.source_history)
     try:
         with contextlib.closing(listener):
             await run_until_first_exit(_repeat_call(*call) for call in calls)

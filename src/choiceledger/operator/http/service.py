@@ -34,6 +34,7 @@ from choiceledger.operator.queries.node_presence import NodePresence
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, read_snapshot_file
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
+from choiceledger.transport.source_history import SourceHistory
 
 # The consensus process's own timeouts expire first, because its answer is more specific.
 _TIMEOUT_MARGIN_MS = 250
@@ -62,6 +63,7 @@ class HttpService:
             JobArchive(directory / ARCHIVE_FILE_NAME, is_read_only=True),
             functools.partial(read_snapshot_file, directory),
         )
+        self.source_history = SourceHistory()
         self._send_call = send_call
         self._call_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[RemoteReply]] = {}

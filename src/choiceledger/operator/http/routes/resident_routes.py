@@ -25,6 +25,7 @@ from choiceledger.ledger.entries import Grant, ResidentSigned, Revocation
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.residents.increases import DAY_MS, YEAR_MS
 from choiceledger.ledger.verification import verify_resident_signature
+from choiceledger.operator.http.connections import get_connection
 from choiceledger.operator.http.documents.resident_choices import create_choices
 from choiceledger.operator.http.documents.resident_records import (
     JOB_BATCH_SIZE,
@@ -196,6 +197,9 @@ def _classify_call(
         return unenrolled
     # Otherwise anyone who knows a public key could use up that resident's rate.
     _verify_signature(signed.public_key, signed.message, signed.signature)
+    call.service.source_history.record_resident(
+        get_connection(call.request).source, signed.public_key
+    )
     is_within_rate = _get_key_rates(call.service, regular).record_request(signed.public_key)
     return regular if is_within_rate else surplus
 
