@@ -20,7 +20,7 @@ import psutil
 from benchmarks.cases.populations import MISSPECIFIED_MODELS
 from benchmarks.cluster import ledger_history, local_clusters
 from benchmarks.cluster.latencies import summarize_milliseconds
-from benchmarks.cluster.relay_topology import start_revocations, wait_for_step
+from benchmarks.cluster.relay_topology import choose_epsilon, start_revocations, wait_for_step
 from benchmarks.cluster.scripted_nodes import COLUMN_NAMES
 from choiceledger.client.client import Client
 from choiceledger.consortium import LEDGER_FILE_NAME
@@ -76,7 +76,11 @@ class LoadedCluster:
         # On answers of pure noise, a standard deviation would drift until it overflows.
         model_text = extend_model(MISSPECIFIED_MODELS["city_logit"], 40)
         job = self._client.submit_fit(
-            model_text, purpose=DEMO_PURPOSE, epsilon=4.0, iterations=10_000, proposer="plain"
+            model_text,
+            purpose=DEMO_PURPOSE,
+            epsilon=choose_epsilon(self._cluster),
+            iterations=10_000,
+            proposer="plain",
         )
         wait_for_step(self._client, job, WARMUP_STEP_COUNT)
         arguments = ["rate", self._seconds, per_second / READER_PROCESS_COUNT, job.job_id]

@@ -20,17 +20,14 @@ from choiceledger.simulation.local.workspace import open_workspace
 from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE
 from choiceledger.transport.identity import Role
 
-RELAY_COUNT = 16
-RECOVERY_SECONDS, FREEZE_SECONDS = 30, 15
 
-
-def start_cluster(workspace, node_count):
+def start_cluster(workspace, node_count, relay_count):
     population, directory = workspace.directory / "population", workspace.directory / "cluster"
     resident_count = max(20 * node_count, 6400)  # Fewer would be a small consortium.
     sizes = "--residents", resident_count, "--node-count", node_count, "--largest-node-ratio", 1
     time_command(workspace, "synth", "--preset", "town", "--output", population, *sizes)
     with (
-        mock.patch.object(cluster_module, "_NODES_PER_RELAY", max(node_count // RELAY_COUNT, 1)),
+        mock.patch.object(cluster_module, "_NODES_PER_RELAY", max(node_count // relay_count, 1)),
         mock.patch.dict("os.environ", workspace.environment),
     ):
         arguments = ["up", str(directory), "--population", str(population), "--links", "community"]
@@ -38,14 +35,14 @@ def start_cluster(workspace, node_count):
     return cluster_module.Cluster.load(directory)
 
 
-def freeze_relays(cluster, relays):
+def freeze_relays(cluster, relays, freeze_seconds):
     """Return the time of the freeze, and the count of ready nodes by the seconds since."""
     config, ready_counts = load_config(cluster.config_path), {}
     with Connection.from_config(config, Role.RESEARCHER, find_leader(cluster).name) as leader:
         for relay in relays:
             relay.suspend()
         start_time, previous_count = time.time(), None
-        while (seconds := round(time.time() - start_time, 2)) < FREEZE_SECONDS:
+        while (seconds := round(time.time() - start_time, 2)) < freeze_seconds:
             ready_count = json.loads(leader.request_bytes("GET", "/v1/status"))["ready_node_count"]
             if ready_count != previous_count:
                 ready_counts[seconds] = previous_count = ready_count
@@ -57,15 +54,19 @@ def freeze_relays(cluster, relays):
 
 @click.command(help=__doc__)
 @click.option("--nodes", "node_count", default=320)
-def main(node_count):
+@click.option("--relays", "relay_count", default=16)
+@click.option("--freezes", "freeze_count", default=3)
+@click.option("--recovery-seconds", default=30.0, help="Before each fit.")
+@click.option("--seconds", "freeze_seconds", default=15.0, help="Of each freeze.")
+def main(node_count, relay_count, freeze_count, recovery_seconds, freeze_seconds):
     with open_workspace() as workspace:
-        cluster = start_cluster(workspace, node_count)
+        cluster = start_cluster(workspace, node_count, relay_count)
         nodes, relays = (list(find_processes(cluster, role).values()) for role in ("node", "relay"))
-        for node in nodes[5::33]:
+        for node in nodes[16::33]:
             node.suspend()
         client = Client(cluster.config_path, progress=False)
-        for index in range(0, 6, 2):
-            time.sleep(RECOVERY_SECONDS)
+        for index in range(0, 2 * freeze_count, 2):
+            time.sleep(recovery_seconds)
             model_path = workspace.directory / "population" / "model.toml"
             job_id = client.submit_fit(
                 model_path,
@@ -75,8 +76,10 @@ def main(node_count):
                 proposer="plain",
                 outage_tolerance_percent=5,  # The frozen nodes would look like an outage.
             ).job_id
-            time.sleep(8)
-            freeze_time, ready_counts = freeze_relays(cluster, relays[index : index + 2])
+            time.sleep(freeze_seconds / 2)
+            freeze_time, ready_counts = freeze_relays(
+                cluster, relays[index : index + 2], freeze_seconds
+            )
             time_command(workspace, "job", "cancel", job_id, "--config", cluster.config_path)
             logs = (path.read_text() for path in (cluster.directory / "logs").iterdir())
             steps = read_steps(cluster.config_path)[-1]

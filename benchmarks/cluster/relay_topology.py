@@ -57,25 +57,34 @@ def start_revocations(workspace, cluster, seconds):
 
 def wait_for_step(client, job, step, cohort_size=0, deadline=math.inf):
     while (job.step < step or job.cohort_size < cohort_size) and time.monotonic() < deadline:
-        assert job.is_active, f"the job ended at {job.step=}"
+        assert job.is_active, f"the job ended at {job.step=}: {job.reason} {job.warnings}"
         time.sleep(0.05)
         job = client.get_job(job.job_id)
     return job
 
 
-def measure_fit(workspace, cluster, nodes, client):
+def choose_epsilon(cluster):
+    """A fit whose budget is too small for its residents would stop early."""
+    return min(max(400_000 / cluster.workload.resident_count, 4.0), 25.0)
+
+
+def measure_fit(workspace, cluster, nodes, client, seconds):
     model_text = PRESETS["metro"].model_text
     job = client.submit_fit(
-        model_text, purpose=DEMO_PURPOSE, epsilon=1.0, iterations=10_000, proposer="plain"
+        model_text,
+        purpose=DEMO_PURPOSE,
+        epsilon=choose_epsilon(cluster),
+        iterations=10_000,
+        proposer="plain",
     )
     job = wait_for_step(client, job, WARMUP_STEP_COUNT)
-    output, _ = start_revocations(workspace, cluster, seconds=10).communicate()
+    output, _ = start_revocations(workspace, cluster, seconds).communicate()
     steps = client.get_steps(job.job_id)[WARMUP_STEP_COUNT:]
     result = {
         "iterations": summarize_milliseconds(np.diff([step.wall_seconds for step in steps])),
         "revocations": json.loads(output),
     }
-    revocations = start_revocations(workspace, cluster, seconds=6)
+    revocations = start_revocations(workspace, cluster, 1 + seconds / 2)
     time.sleep(1)
     job, start_time = client.get_job(job.job_id), time.monotonic()
     nodes.send_signal(signal.SIGUSR1)
@@ -100,7 +109,8 @@ def main():
 @click.argument("topology", type=click.Choice(["relays", "direct"]))
 @click.option("--nodes", "node_count", default=2000)
 @click.option("--processes", "process_count", default=16, help="That host the nodes.")
-def measure_topology(topology, node_count, process_count):
+@click.option("--seconds", "load_seconds", default=10.0, help="Of the revocations during the fit.")
+def measure_topology(topology, node_count, process_count, load_seconds):
     """Start a cluster, measure it and stop it."""
     with open_workspace() as workspace:
         if topology == "direct":
@@ -112,7 +122,7 @@ def measure_topology(topology, node_count, process_count):
         leader_name = local_clusters.find_leader(cluster).name
         nodes, seconds = local_clusters.start_scripted_nodes(workspace, cluster, process_count)
         with Client(cluster.config_path, progress=False) as client:
-            result = measure_fit(workspace, cluster, nodes, client)
+            result = measure_fit(workspace, cluster, nodes, client, load_seconds)
         result["is_same_leader"] = local_clusters.find_leader(cluster).name == leader_name
     click.echo(json.dumps({"topology": topology, "enrolment_seconds": seconds, **result}))
 

@@ -5,8 +5,9 @@ scheduled arrival to the receipt, so it includes queueing and the repeats of ref
 """
 
 import asyncio
-import itertools
+import contextlib
 import json
+import random
 import shutil
 import time
 from collections import Counter
@@ -45,9 +46,9 @@ def create_operators(workspace, operator_count, resident_count):
     return cluster, operators
 
 
-def encode_request(cluster, index):
-    key = SigningKey(derive_resident_seed(cluster.resident_secret, f"r{index}"))
-    message = msgspec.json.encode(Revocation(f"burst-{index}"))
+def encode_request(resident_secret, resident_id):
+    key = SigningKey(derive_resident_seed(resident_secret, resident_id))
+    message = msgspec.json.encode(Revocation(f"burst-{resident_id}"))
     signed = SignedRequest(bytes(key.verify_key), message, key.sign(message).signature)
     body = msgspec.json.encode(signed)
     head = f"POST /v1/resident/revoke HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}\r\n\r\n"
@@ -55,27 +56,36 @@ def encode_request(cluster, index):
 
 
 async def send_burst(addresses, context, requests, rate, connection_count):
-    """Return the latencies, the count of each HTTP status, and the duration."""
+    """Return the latencies, the count of each HTTP status or 0 for none, and the duration."""
     latencies, status_counts, indices = [], Counter(), iter(range(len(requests)))
 
-    async def send_requests(reader, writer):
+    async def send_requests(connection):
         for index in indices:
             arrival_time, status = start_time + index / rate, 0
             await asyncio.sleep(arrival_time - time.monotonic())
             while status != 200:
-                writer.write(requests[index])
-                head = (await reader.readuntil(b"\r\n\r\n")).lower()
-                await reader.readexactly(int(head.partition(b"content-length:")[2].split()[0]))
-                status_counts[status := int(head.split()[1])] += 1
+                try:
+                    reader, writer = connection = connection or await open_connection()
+                    writer.write(requests[index])
+                    head = (await reader.readuntil(b"\r\n\r\n")).lower()
+                    await reader.readexactly(int(head.partition(b"content-length:")[2].split()[0]))
+                    status = int(head.split()[1])
+                except (OSError, EOFError):
+                    connection, status = None, 0
+                status_counts[status] += 1
             latencies.append(time.monotonic() - arrival_time)
-        writer.close()
+        if connection:
+            connection[1].close()
 
-    connections = [
-        await asyncio.open_connection(*parse_address(address), ssl=context)
-        for address in itertools.islice(itertools.cycle(addresses), connection_count)
-    ]
+    async def open_connection():
+        for address in random.sample(addresses, len(addresses)):
+            with contextlib.suppress(OSError):
+                return await asyncio.open_connection(*parse_address(address), ssl=context)
+        raise ConnectionError(f"none of {addresses} accepts a connection")
+
+    connections = await asyncio.gather(*(open_connection() for _ in range(connection_count)))
     start_time = time.monotonic()
-    await asyncio.gather(*itertools.starmap(send_requests, connections))
+    await asyncio.gather(*map(send_requests, connections))
     return latencies, status_counts, time.monotonic() - start_time
 
 
@@ -98,7 +108,7 @@ def main(request_count, rate, operator_count, connection_count):
         names = [each.name for each in cluster.select_processes(Role.OPERATOR)]
         local_clusters.time_command(workspace, "local", "start", cluster.directory, *names)
         local_clusters.time_command(workspace, "status", "--wait", "--config", cluster.config_path)
-        requests = [encode_request(cluster, index) for index in range(request_count)]
+        requests = [encode_request(cluster.resident_secret, f"r{x}") for x in range(request_count)]
         directory = cluster.get_credentials_directory(names[0])
         context = create_anonymous_context(directory / "credentials" / "authority.pem")
         addresses, before = [each.http_address for each in operators], read_cpu_seconds(cluster)

@@ -1,5 +1,6 @@
 """Every benchmark runs to its end at a small size, so that none decays between two measurements."""
 
+import json
 import os
 import subprocess
 import sys
@@ -26,8 +27,10 @@ ARGUMENTS = {
     "cluster.ledger_growth": "--nodes 4 --iterations 10 --processes 1",
     "cluster.link_costs": "--links 2",
     "cluster.production_slice": "--preset town --hosts 1 --epsilon 30",
+    "cluster.relay_freeze": "--nodes 8 --relays 4 --freezes 1 --recovery-seconds 0 --seconds 3",
+    "cluster.relay_topology": "measure relays --nodes 4 --processes 1 --seconds 1",
     "cluster.resident_histories": "--nodes 4",
-    "cluster.shared_consortium": "--residents 800 --nodes 3 --epsilon 30 concurrent=2",
+    "cluster.shared_loads": "--residents 800 --nodes 3 --epsilon 30 concurrent=2",
     "compute.generic_evaluator": "--repeats 1",
     "compute.import_diaries": "--trips 3000 --presets town --phone-trips 3000 --repeats 1",
     "compute.kernel": "--repeats 1",
@@ -51,3 +54,28 @@ def run_benchmark(name, *arguments):
 @pytest.mark.parametrize("name", ARGUMENTS)
 def test_benchmark_prints_a_figure_at_a_small_size(name):
     assert any(map(str.isdigit, run_benchmark(name, *ARGUMENTS[name].split())))
+
+
+def test_operator_load_measures_each_load(tmp_path):
+    directory = tmp_path / "cluster"
+    run_benchmark("cluster.operator_load", "create", directory, "--residents=2000", "--jobs=2")
+    loads = "reads=40", "connections=4", "--seconds=1"
+    output = run_benchmark("cluster.operator_load", "run", directory, *loads)
+    results = list(map(json.loads, output.splitlines()))
+    assert [each["name"] for each in results] == ["fit", *loads[:2]]
+    assert all(each["revocations"]["count"] for each in results)
+
+
+def test_shared_consortium_meets_every_fault_and_agrees_with_its_reference(tmp_path):
+    options = (
+        "--preset town --resident-count 1400 --node-count 7 --largest-node-ratio 1 "
+        "--node-machine-count 2 --allowance-epsilon 200 --variant-count 2 --checked 1 "
+        "--interactive-fit-count 1 --interval-seconds 2 --burst-count 28 --reads-per-second 5 "
+        "--frozen-fraction 0 --faulty-node-fraction 0"
+    )
+    arguments = "rehearse", tmp_path / "records", *options.split()
+    report = json.loads(run_benchmark("cluster.shared_consortium", *arguments).splitlines()[-1])
+    assert report["converged_variant_count"] == 2
+    assert [each["distance"] < 3 for each in report["checks"]] == [True, True]
+    assert report["burst"][0]["count"] == 28 and report["stale_read_count"] == 0
+    assert report["final_operator_count"] == 4 and report["audit"]

@@ -1,0 +1,1 @@
+"""The shared consortium of docs/shared-consortium.md."""
