@@ -22,14 +22,10 @@ class SampleScorer:
         self._get_nodes = functools.lru_cache(_CACHED_JOB_COUNT)(self._create_nodes)
 
     def compute_sums(self, task):
-        """The plain proposer gets zeros, so that its fits take only the time of coordination."""
-        if (nodes := self._get_nodes(task.job_payload)) is None:
-            return 0
+        nodes = self._get_nodes(task.job_payload)
         sums = nodes.sum_vectors(task.entry.plan, np.arange(_SAMPLE.resident_count))
         return self._weight * len(task.rows) * sums
 
     def _create_nodes(self, job_payload):
         task = decode_task(decode_entry(job_payload).task)
-        if task.proposer == "plain":
-            return None
         return InProcessNodes(task, [generate_population(_SAMPLE, self._seed)[1]], self._seed)

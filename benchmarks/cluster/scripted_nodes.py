@@ -1,8 +1,8 @@
 """Runs many data nodes that speak the whole protocol but hold no diaries, until SIGTERM.
 
 Each has its own certificate, TLS link, enrolment and masks, and answers at once with zeros plus
-Gaussian noise from NumPy. A fit with proposer="plain" then takes only the time of coordination.
-For any other fit, one node in each process adds the sums of a sample of diaries.
+Gaussian noise from NumPy, so a fit takes little but the time of coordination. One node in each
+process adds the sums of a small sample of diaries, without which a fit would stop early.
 SIGUSR1 makes every node drop its connection and reconnect.
 """
 
@@ -43,6 +43,8 @@ from choiceledger.transport.links import maintain_link
 from choiceledger.transport.mirrors import MirrorClient
 
 NODES_PER_RELAY = 125
+# A process with more nodes yields its core to the servers.
+_MAX_UNTHROTTLED_NODE_COUNT = 20
 # Deriving a key pair is slow, so only the first residents can sign a revocation.
 SIGNING_RESIDENT_COUNT = 2000
 COLUMN_NAMES = tuple(parse_model(PRESETS["metro"].model_text).column_names)
@@ -124,10 +126,11 @@ async def run_nodes(consortium, secret, node_indices, resident_count, credential
     await asyncio.gather(*tasks)
 
 
-def run_worker(*arguments):
-    os.nice(10)
+def run_worker(consortium, secret, node_indices, resident_count):
+    if len(node_indices) > _MAX_UNTHROTTLED_NODE_COUNT:
+        os.nice(10)
     with tempfile.TemporaryDirectory() as directory:
-        run_process(run_nodes(*arguments, Path(directory)))
+        run_process(run_nodes(consortium, secret, node_indices, resident_count, Path(directory)))
 
 
 @click.command(help=__doc__)
