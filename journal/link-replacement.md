@@ -28,5 +28,9 @@ The victim of a dishonest host has only the old link, so that must be where they
 A lost replacement would revive the leaked link, and the node's returned revocation would have an unknown signer. So a history carries its links. A revocation with the new link that arrives before the node is back
 leaves a tombstone, which the returned link then applies.
 
+Until the node is back, the restored ledger accepts the leaked link. An independent model tester showed that its grant then outranked the resident's own, being later. Such a grant now ends in a revocation once the
+replacement is known. Restoring the earlier rule was rejected: the resident may have used the old link to narrow it, and a revocation is safe in both cases. The same tester found that a returned grant counted as a renewal
+because of its new log index; positions decide that now.
+
 The links in a history are not signed by the node that issued them, because a restored ledger may not know that node. So a node that deviates from the protocol could, after a vouch, claim a link for any resident,
 and sign a rule with it. The same three views would show that replacement.

@@ -77,6 +77,38 @@ def test_link_and_its_changes_return_after_a_restore(ledger):
     assert restored.read_history(1).revocation
 
 
+def test_returned_grant_that_precedes_a_replacement_is_no_renewal(ledger):
+    restored = ledger.create_backup().force_recovery(1)
+    for row in (0, 1):
+        ledger.grant_consent(row, 40)
+        ledger.revoke_consent(row)
+        ledger.replace_link(row, row + 1)
+    ledger.grant_consent(1, 50)
+    restored.return_histories(*map(ledger.read_history, range(2)))
+    replacements = [restored.state.list_link_replacements(row)[0] for row in (0, 1)]
+    assert [each.renewal_index for each in replacements] == [None, restored.state.applied_index]
+
+
+@pytest.mark.parametrize("has_own_grant", [False, True])
+def test_grant_of_a_replaced_link_after_a_restore_ends_in_a_revocation(ledger, has_own_grant):
+    restored, second = (ledger.create_backup().force_recovery(number) for number in (1, 2))
+    for row in (0, 1):
+        ledger.replace_link(row, row + 1)
+        if has_own_grant:
+            ledger.grant_consent(row, 40)
+        assert restored.grant_consent(row, 7000).error is None
+    restored.replace_link(1, 9)
+    restored.grant_consent(1, 60)
+    histories = list(map(ledger.read_history, range(2)))
+    restored.return_histories(*histories)
+    assert [restored.describe_consent(row)[0] for row in (0, 1)] == [True, False]
+    second.return_histories(*map(restored.read_history, range(2)))
+    assert [second.describe_consent(row)[0] for row in (0, 1)] == [True, False]
+    assert restored.grant_consent(0, 30).error is None
+    restored.return_histories(*histories)
+    assert [restored.describe_consent(row) for row in (0, 1)] == [(False, 30), (False, 60)]
+
+
 def test_increase_is_applied_once_a_year_until_a_revocation_or_an_expiry(ledger):
     for row, expires_at_ms in enumerate((None, None, 2 * YEAR_MS)):
         grant_increase(ledger, row, expires_at_ms=expires_at_ms)

@@ -160,8 +160,7 @@ class LedgerState:
 
     def list_link_replacements(self, row: int) -> list[LinkReplacement]:
         """Return those of one resident, latest first."""
-        requests = self.get_requests(self.consent.public_keys[row]).items()
-        grant_indices = [index for (name, _), index in requests if name == entries.Grant.__name__]
+        grants = self.histories.list_grants(self.consent.public_keys[row])
         return [
             LinkReplacement(
                 self.consent.resident_ids[row],
@@ -169,7 +168,7 @@ class LedgerState:
                 index,
                 link.time_ms,
                 link.was_revoked,
-                next((each for each in grant_indices if link.was_revoked and each >= index), None),
+                next((x for at, x in grants if link.was_revoked and at > link.position), None),
             )
             for link, index in reversed(self.consent.links.list_links(row))
         ]

@@ -97,6 +97,10 @@ class IssuedLink(Part, frozen=True):
     time_ms: Count
     was_revoked: bool
 
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.recovery_number, self.index
+
 
 class ResidentHistory(Part, frozen=True):
     """What a ledger has held of one resident. `resident_histories` has the rules of a merge.

@@ -59,5 +59,5 @@ class LinkTable:
         """link.public_key must be new."""
         links = self.links.setdefault(row, [])
         links.append(RecordedLink(link, commit_index))
-        links.sort(key=lambda each: (each.link.recovery_number, each.link.index))
+        links.sort(key=lambda each: each.link.position)
         self._rows[link.public_key] = row

@@ -10,7 +10,8 @@ Rule changes: each has a position, which is its recovery number and log index. A
 only if it follows every known change, and ends a revocation only if its signed version has seen
 that revocation. A revocation takes effect unless a later grant of the same log is known.
 
-Links: all are kept, and the one with the latest position is valid.
+Links: all are kept, and the one with the latest position is valid. A restored ledger may accept a
+grant of a link that had been replaced. Once that is known, the consent is revoked.
 
 Erasures are final. One binds whichever node has the resident in this log.
 """
@@ -32,6 +33,8 @@ from choiceledger.transport.decoding import DECODE_ERRORS
 
 # The type's name and the request_id.
 RequestKey = tuple[str, str]
+# The recovery number and the log index at which a change first took effect.
+Position = tuple[int, int]
 ResidentRequest = entries.Grant | entries.Revocation
 RequestIndices = dict[bytes, dict[RequestKey, int]]
 
@@ -173,11 +176,48 @@ class HistoryTable:
                 for link in filter(self._lacks_link, history.links):
                     self._add_link(row, link, index)
                 self._merge_changes(row, history, index)
+                if self._has_grant_of_replaced_link(row):
+                    self._consent.revoke_consent(self._consent.public_keys[row])
+                    self.record_change(history.public_key, index)
                 if self._lacks_erasure(row, history):
                     self._registry.record_erasures(self._get_node(row), [row])
                     self.record_change(history.public_key, index)
             elif self.has_effect(history):
                 self.unenrolled_histories.setdefault(history.public_key, []).append(history)
+
+    def list_grants(self, public_key: bytes) -> list[tuple[Position, int]]:
+        """Return the position and the log index of each grant of an enrolled key, oldest first."""
+        positions, indices = (
+            self._find_positions(public_key),
+            self._request_indices.get(public_key, {}),
+        )
+        return sorted((positions[key], indices[key]) for key in positions if key[0] == _GRANT)
+
+    def _find_positions(self, public_key: bytes) -> dict[RequestKey, Position]:
+        returned = self.returned_changes.get(public_key, {})
+        return {
+            key: returned[key].position if key in returned else (self._find_recovery_number(at), at)
+            for key, at in self._request_indices.get(public_key, {}).items()
+        }
+
+    def _has_grant_of_replaced_link(self, row: int) -> bool:
+        """Return whether the consent in force was signed by a link that was no longer valid."""
+        links, public_key = self._consent.links.list_links(row), self._consent.public_keys[row]
+        if (
+            not links
+            or self._consent["is_revoked"][row]
+            or not (grants := self.list_grants(public_key))
+        ):
+            return False
+        position, index = grants[-1]
+        signers = [
+            public_key,
+            *(each.link.public_key for each in links if each.commit_index < index),
+        ]
+        returned = self.returned_changes.get(public_key, {}).values()
+        signers += [each.request.public_key for each in returned if each.position == position]
+        valid_keys = [public_key, *(x.link.public_key for x in links if x.link.position < position)]
+        return signers[-1] != valid_keys[-1]
 
     def _lacks_link(self, link: IssuedLink) -> bool:
         is_earlier = link.recovery_number < self.recovery_number
@@ -229,11 +269,7 @@ class HistoryTable:
         grant, revocation = history.grant, history.revocation
         if not (grant or revocation):
             return None, None
-        returned = self.returned_changes.get(history.public_key, {})
-        positions = {
-            key: returned[key].position if key in returned else (self._find_recovery_number(at), at)
-            for key, at in self._request_indices.get(history.public_key, {}).items()
-        }
+        positions = self._find_positions(history.public_key)
 
         def is_unknown(change: CommittedChange) -> bool:
             is_earlier = change.recovery_number < self.recovery_number
