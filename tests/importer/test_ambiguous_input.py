@@ -4,12 +4,12 @@ import datetime
 import itertools
 import json
 import lzma
-import os
 import zipfile
 
 import h5py
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 
 from choiceledger.importer.errors import InputError
@@ -21,7 +21,7 @@ from choiceledger.importer.skims.skim_files import read_matrices
 from choiceledger.importer.skims.zones import Zones
 from choiceledger.node.store.exports import export_residents
 from choiceledger.node.store.residents import ResidentRow
-from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host, define_columns
+from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host, define_columns, limit_file_size
 
 RULE_HEADER = "resident_id,purposes,epsilon_allowance"
 CODED_TIME = define_columns('time = {unit = "minutes", maximum = 300, missing_values = [999]}')
@@ -266,21 +266,26 @@ def test_far_parquet_timestamp_is_located(host):
         host.import_files(path)
 
 
-def test_repeated_parquet_text_is_decoded_in_small_batches(host, monkeypatch):
-    monkeypatch.setattr(table_files, "_PARQUET_BATCH_TEXT_BYTES", 50_000, raising=False)
-    path = host.write_parquet({"resident_id": ["r001"] * 100, "note": ["a" * 5000] * 100})
+def test_repeated_parquet_text_is_decoded_in_small_batches(host):
+    """The column would take 200 MB at once."""
+    notes = pa.DictionaryArray.from_arrays(np.zeros(2000, np.int32), ["a" * 100_000])
+    path = host.directory / "notes.parquet"
+    table = pa.table({"resident_id": ["r001"] * 2000, "note": notes})
+    pyarrow.parquet.write_table(table, path, store_schema=False)
     batches = list(table_files.TableFile(path, "resident_id").read_batches())
-    assert max(batch.get_cells("note").values.nbytes for batch in batches) < 51_000
-    assert np.concatenate([batch.row_numbers for batch in batches]).tolist() == list(range(1, 101))
+    assert max(batch.get_cells("note").values.nbytes for batch in batches) < 1.02 * 2**26
+    assert np.concatenate([each.row_numbers for each in batches]).tolist() == list(range(1, 2001))
 
 
-def test_limit_on_texts_applies_to_each_file(host, monkeypatch):
-    monkeypatch.setattr(values, "MAX_LABEL_COUNT", 2)
-    for first, second in ("ab", "cd"):
-        host.import_files(
-            f"resident_id,choice,x\nr001,bus,{first}\nr001,bus,{second}\n", mapping=APPEND
-        )
-    assert host.read_column("x") == list("abcd")
+def test_limit_on_texts_applies_to_each_file(host):
+    residents = [ResidentRow(f"r{index}", (), 1) for index in range(100)]
+    labels = [f"a{index}" for index in range(120_000)]
+    for part in (labels[:60_000], labels[60_000:]):
+        rows = "".join(f"r{index % 100},bus,{label}\n" for index, label in enumerate(part))
+        host.import_files(f"resident_id,choice,x\n{rows}", mapping=APPEND, residents=residents)
+    diaries = host.store.load_snapshot().diaries
+    stored = np.take(diaries.labels["x"], diaries.columns["x"].astype(int))
+    assert sorted(stored.tolist()) == sorted(labels)
 
 
 def test_longer_export_needs_less_than_twice_the_size_of_the_store(host, monkeypatch):
@@ -289,15 +294,12 @@ def test_longer_export_needs_less_than_twice_the_size_of_the_store(host, monkeyp
     rows = (f"r{trip % 100},{trip},bus{',1' * 8}\n" for trip in range(20_000))
     text = f"resident_id,trip_id,choice,{','.join('abcdefgh')}\n{''.join(rows)}"
     host.import_files(text, residents=residents)
-    sizes, create_block = [], sorter.ResidentSorter._create_block
-
-    def record_size(self, matrix):
-        sizes.append(os.fstat(self._file.fileno()).st_size)
-        return create_block(self, matrix)
-
-    monkeypatch.setattr(sorter.ResidentSorter, "_create_block", record_size)
-    assert host.import_files(text, residents=residents, mapping=MERGE).trip_count == 20_000
-    assert 0 < max(sizes) < 1.4 * host.store.path.stat().st_size
+    path = host.write_file(text)
+    size = host.store.path.stat().st_size
+    with limit_file_size(size // 2), pytest.raises(OSError, match="too large"):
+        host.import_files(path, residents=residents, mapping=MERGE)
+    with limit_file_size(int(1.4 * size)):
+        assert host.import_files(path, residents=residents, mapping=MERGE).trip_count == 20_000
 
 
 @pytest.mark.parametrize(("mapping", "expected"), [("", "N/A"), ('missing_values = ["n/a"]', None)])

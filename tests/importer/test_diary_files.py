@@ -8,7 +8,6 @@ import pyarrow.parquet
 import pytest
 
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.readers import table_files, values
 from choiceledger.importer.readers.mapping import read_mapping
 from choiceledger.node.store.residents import ResidentRow
 from tests.node.hosts import EXAMPLES, MERGE, Host
@@ -176,10 +175,11 @@ def test_unclosed_quote_in_an_ignored_column_is_an_error(host):
         host.import_files(content, mapping='ignore = ["note"]')
 
 
-def test_row_numbers_count_title_and_blank_rows_across_batches(host, monkeypatch):
-    monkeypatch.setattr(table_files, "_CSV_BLOCK_BYTES", 256)
-    lines = ["Title", "resident_id,choice,time", *["r001,bus,1", " ", "r002,bus,2", ""] * 100]
-    with pytest.raises(InputError, match="row 403, column time: 'slow' is text"):
+def test_row_numbers_count_title_and_blank_rows_across_batches(host):
+    """The file has 10 MB, which are several batches."""
+    rows = [f"r001,bus,1{' ' * 500}", " ", f"r002,bus,2{' ' * 500}", ""]
+    lines = ["Title", "resident_id,choice,time", *rows * 10_000]
+    with pytest.raises(InputError, match="row 40003, column time: 'slow' is text"):
         host.import_files("\n".join([*lines, "r001,bus,slow", " ", "r001,bus,1"]))
 
 
@@ -221,10 +221,10 @@ def test_later_file_cannot_change_the_kind_of_a_column(host):
         host.import_files("resident_id,choice,x\nr002,bus,high\n")
 
 
-def test_too_many_texts_are_refused(host, monkeypatch):
-    monkeypatch.setattr(values, "MAX_LABEL_COUNT", 2)
-    with pytest.raises(InputError, match="column x: more than 2 different texts"):
-        host.import_files("resident_id,choice,x\nr001,bus,a\nr001,bus,b\nr001,bus,c\n")
+def test_too_many_texts_are_refused(host):
+    rows = "".join(f"r001,bus,a{index}\n" for index in range(100_001))
+    with pytest.raises(InputError, match=r"column x: more than 100,?000 different texts"):
+        host.import_files(f"resident_id,choice,x\n{rows}")
 
 
 @pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])

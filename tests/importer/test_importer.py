@@ -14,9 +14,8 @@ from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging import sorter
 from choiceledger.importer.readers import table_files
-from choiceledger.node.store.diary_store import StoreWriter
 from choiceledger.node.store.residents import ResidentRow
-from tests.node.hosts import EXAMPLES, MERGE, RESIDENTS, Host, read_diaries
+from tests.node.hosts import EXAMPLES, MERGE, RESIDENTS, Host, limit_file_size, read_diaries
 
 HEADER = "resident_id,choice,time\n"
 RANDOM_KEYS = {"derive_seed": None, "operator_address": "ledger.example:8443"}
@@ -200,14 +199,12 @@ main()
     assert list(host.store.path.parent.iterdir()) == [host.store.path]
 
 
-def test_full_disk_leaves_the_store_unchanged(host, monkeypatch):
-    def fail_write(*_):
-        raise OSError(28, "No space left on device")
-
+def test_full_disk_leaves_the_store_unchanged(host):
+    """Only the last bytes of the new store do not fit."""
     host.import_files(HEADER + "r001,bus,10\n")
-    monkeypatch.setattr(StoreWriter, "write_manifest", fail_write)
-    with pytest.raises(OSError, match="No space"):
-        host.import_files(HEADER + "r002,bus,20\n")
+    path = host.write_file(HEADER + "r002,bus,20\n")
+    with limit_file_size(host.store.path.stat().st_size), pytest.raises(OSError, match="too large"):
+        host.import_files(path)
     assert host.read_column("time") == [10]
 
 

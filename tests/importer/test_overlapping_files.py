@@ -6,13 +6,11 @@ import os
 import shlex
 import shutil
 
-import msgspec
 import pandas as pd
 import pytest
 
 from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import InputError
-from choiceledger.node.store import diary_store as store
 from tests.cluster.harness import run_command
 from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host
 from tests.node.test_resident_independence import PHONE_MAPPING
@@ -138,19 +136,6 @@ def test_overwritten_weekly_file_with_one_unchanged_diary_is_refused(host):
     import_rows(host, "week.csv", WEEK)
     with pytest.raises(InputError, match=OTHER_WEEK):
         import_rows(host, "week.csv", [*WEEK[:2], "r002,car,21"])
-
-
-@pytest.mark.parametrize("rows", [WEEK, WEEK[:2]])
-def test_store_of_an_earlier_release_learns_its_files(host, monkeypatch, rows):
-    path = write_rows(host, "week1.csv", rows)
-    with monkeypatch.context() as patch:
-        patch.setattr(store, "BatchTable", lambda *_: msgspec.UNSET)
-        host.import_files(path)
-    assert host.store.load_snapshot().batches == [store.StoredBatch("default")]
-    assert host.merge_ambiguous_file(path, OTHER_WEEK).trip_count == len(rows)
-    assert host.import_files(path).trip_count == len(rows)
-    with pytest.raises(InputError, match=OTHER_WEEK):
-        import_rows(host, "week2.csv", rows)
 
 
 @pytest.mark.parametrize("clock", ["", "T08:15"])

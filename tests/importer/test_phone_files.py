@@ -15,9 +15,7 @@ from click.testing import CliRunner
 from choiceledger.cli.hosting.node import node_command
 from choiceledger.dictionary.files import read_dictionary
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.importer.diaries.context import ImportContext
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.merging import merger
 from choiceledger.importer.settings import read_settings
 from choiceledger.importer.skims.skim_codes import create_cost_skim, create_time_skim
 from choiceledger.importer.tables import read_table
@@ -345,18 +343,6 @@ def test_rolling_exports_without_identifiers_are_dated_by_their_departures(host)
     replace_text(host, "own.csv", "-104.95", "-105.05")
     with pytest.raises(ChoiceLedgerError, match="that trip with other values"):
         run_import()
-
-
-def test_store_without_departures_stays_undated_until_it_is_replaced(host, monkeypatch):
-    write_days(host, [1, 2])
-    write_days(host, [2, 3], "later.csv")
-    with monkeypatch.context() as patch:
-        patch.setattr(merger, "ImportContext", lambda *each: ImportContext(*each[:-1], ["choice"]))
-        run_import()
-    assert run_import()["trip_count"] == 2
-    with pytest.raises(ChoiceLedgerError, match="whether it is that trip or another"):
-        run_import(diary="later.csv")
-    assert run_import("later.csv", "--replace")["trip_count"] == 3
 
 
 @pytest.mark.parametrize("cell", [None, "08:15", ""])

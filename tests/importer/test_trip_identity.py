@@ -7,29 +7,20 @@ import pyarrow as pa
 import pytest
 
 from choiceledger.importer.errors import InputError
-from choiceledger.importer.readers import identifiers
 from choiceledger.importer.readers.resident_files import read_residents
 from choiceledger.node.store.residents import ResidentRow
 from tests.node.hosts import APPEND, GLOBAL, MERGE, Host, define_columns
+from tests.release.stores import COMPOSITE_MAPPING, SPELLINGS, UUID
 
 SKIP_MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}\n'
-COMPOSITE_MAPPING = SKIP_MAPPING + 'trip_id = ["day", "start"]'
 LONG_MAPPING = 'modes = {car = [], bus = []}\nlong = {mode = "mode", chosen = "chosen"}'
 REUSED = "or the file numbers its trips anew"
-UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 HOUSEHOLD_PATTERNS = [
     "20110230_{}",
     "10234-01-{:02}",
     "1711023401_{}",
     "HH1210234P01T{:03}",
     UUID + "_{}",
-]
-SPELLINGS = [
-    ("2026-03-02,08:15", "2026/03/02,8:15"),
-    ("2 Mar 2026,8:15 PM", "2026-03-02 00:00:00,20:15:00"),
-    ("1,2026-03-02T08:15:00-07:00", "1.0,2026-03-02 15:15:00+00:00"),
-    (f"a-b,{UUID.upper()}", f"a-b,{UUID}"),
-    ("2026-03-02T08:15-07:00,x", "2026-03-02T15:15:00Z,x"),
 ]
 
 
@@ -58,14 +49,6 @@ def test_parquet_dates_and_times_identify_the_trips_of_a_csv_file(host):
     columns = {"day": [datetime.date(2026, 3, 2)], "start": [datetime.time(8, 15)]}
     path = host.write_parquet({"resident_id": ["r001"], "choice": ["car"], **columns})
     assert host.import_files(path, mapping=COMPOSITE_MAPPING).trip_count == 1
-
-
-@pytest.mark.parametrize(("first", "second"), SPELLINGS)
-def test_store_with_hashes_of_spellings_gains_no_duplicate(host, monkeypatch, first, second):
-    with monkeypatch.context() as patch:
-        patch.setattr(identifiers, "normalize_trip_id_part", str)
-        import_trip(host, first)
-    assert [import_trip(host, each).trip_count for each in (first, second, first)] == [1, 1, 1]
 
 
 @pytest.mark.parametrize(
@@ -487,35 +470,6 @@ def test_long_trip_of_another_day_without_a_choice_removes_no_trip(host, trip_co
         host.import_files(text.format(cells, "2026-03-20"), mapping=mapping)
     summary = host.import_files(text.format(cells, "2026-03-01"), mapping=mapping)
     assert summary.removed_trip_count == 1
-
-
-def test_padded_numbers_of_an_earlier_release_may_lose_their_zeros(host, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(identifiers, "normalize_trip_id_part", str)
-        host.import_files(format_trips(["001", "002"]))
-    assert host.import_files(format_trips([1, 2, 3]), mapping=GLOBAL).trip_count == 9
-
-
-@pytest.mark.parametrize(
-    ("columns", "former", "current"),
-    [
-        ("number", "001200{}", "1200{}"),
-        ("date,number", "2026-03-01,0{}", "2026-03-01,{}"),
-        ("date,number", "2026-03-01,{}", "2026-03-01,00{}"),
-        ("day,number", "01,0{}", "1,{}"),
-    ],
-)
-def test_any_number_in_an_earlier_releases_identifier_may_change_its_zeros(
-    host, monkeypatch, columns, former, current
-):
-    def import_trips(template, numbers):
-        text = format_trips(list(map(template.format, numbers))).replace("trip_id", columns)
-        return host.import_files(text, mapping=f"{GLOBAL}trip_id = {columns.split(',')}").trip_count
-
-    with monkeypatch.context() as patch:
-        patch.setattr(identifiers, "normalize_trip_id_part", str)
-        import_trips(former, [1, 2])
-    assert [import_trips(current, [1, 2, 3]) for _ in range(2)] == [9, 9]
 
 
 def test_file_with_a_number_in_two_paddings_has_two_trips(host):

@@ -1,8 +1,10 @@
 """A node directory that tests fill through the importer."""
 
+import contextlib
 import functools
+import resource
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +43,17 @@ def read_diaries(
 def define_columns(text: str) -> Dictionary:
     """Return a dictionary with the modes bus and car, and the columns that text defines."""
     return create_dictionary({"modes": {"bus": {}, "car": {}}, "columns": tomllib.loads(text)})
+
+
+@contextlib.contextmanager
+def limit_file_size(byte_count: int) -> Iterator[None]:
+    """Make the kernel refuse any write beyond byte_count in a file, as a full disk would."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 class Host:

@@ -58,12 +58,6 @@ def is_time_unit(unit: str) -> bool:
     return any(_find_size(sizes, unit) and _find_size(sizes, "seconds") for sizes in _QUANTITIES)
 
 
-def list_unit_factors() -> list[float]:
-    """Return the factors between any two different units of one quantity."""
-    ratios = {a / b for sizes in _QUANTITIES for a in sizes.values() for b in sizes.values()}
-    return sorted(map(float, ratios - {1}))
-
-
 def _find_size(sizes: dict[str, Fraction], unit: str) -> Fraction | None:
     name = compute_name_key(unit.strip())
     singular = name.removesuffix("s") if len(name) > 2 else name
