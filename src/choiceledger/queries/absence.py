@@ -10,7 +10,7 @@ the error is a fixed multiple of the standard deviation between residents.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 import scipy
@@ -113,7 +113,9 @@ class NodeAbsence:
     def exclude_outage(self, share: float) -> "NodeAbsence":
         """Return the absence in a population that lacks share, a part of outage_share."""
         node_scale = math.sqrt(max(self.node_scale**2 - share**2, 0))
-        return replace(self, node_scale=node_scale, outage_share=max(self.outage_share - share, 0))
+        outage_share = max(self.outage_share - share, 0)
+        node_share = min(self.node_share, node_scale) if share else self.node_share
+        return NodeAbsence(node_scale, outage_share, self.replicates, node_share)
 
     def compute_variances(
         self, resident_variances: FloatArray, active_fractions: FloatArray | float = 1.0

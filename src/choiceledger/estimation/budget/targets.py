@@ -77,20 +77,31 @@ def estimate_non_private_errors(inference: Inference) -> FloatArray:
 
 
 def measure_precision(inference: Inference) -> float:
-    ratios = _compute_reported_errors(inference) / estimate_non_private_errors(inference)
-    return float(np.median(ratios))
+    errors = compute_answered_errors(inference) * inference.compute_flat_side_ratios()
+    return float(np.median(errors / estimate_non_private_errors(inference)))
 
 
-def _compute_reported_errors(inference: Inference) -> FloatArray:
-    return inference.standard_errors * inference.compute_flat_side_ratios()
+def compute_answered_errors(inference: Inference) -> FloatArray:
+    """Return the standard errors without the allowance for an outage, which no budget lowers."""
+    return np.sqrt(inference.standard_errors**2 - np.diag(inference.outage_covariance))
+
+
+def _compute_offline_variances(inference: Inference) -> FloatArray:
+    """Return the part of `Inference.noise_errors` that is due to offline residents."""
+    derivatives = inference.derivatives
+    hessian = derivatives.negative_hessian
+    loadings = derivatives.basis.axes @ hessian.compose_matrix(1 / hessian.floor_values())
+    variances: FloatArray = np.vecdot(loadings @ derivatives.score_covariance, loadings)
+    return derivatives.absence_variance * variances
 
 
 def compute_variance_factor(inference: Inference, precision: float) -> float:
     """Return the factor by which the noise's variance must fall for precision, or 1."""
-    others = (inference.standard_errors**2 - inference.noise_errors**2).clip(0)
-    noise = _compute_reported_errors(inference) ** 2 - others
+    noise = (inference.noise_errors**2 - _compute_offline_variances(inference)).clip(0)
+    others = (compute_answered_errors(inference) ** 2 - noise).clip(0)
     noise, others = np.array([noise, others]) / estimate_non_private_errors(inference) ** 2
     others = np.minimum(others, precision**2 - _MIN_NOISE_FRACTION * (precision**2 - 1))
+    noise = (noise + others) * inference.compute_flat_side_ratios() ** 2 - others
 
     def compute_excess(log_factor: float) -> float:
         return float(np.median(np.sqrt(others + noise * math.exp(-log_factor)))) - precision

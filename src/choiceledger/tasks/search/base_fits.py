@@ -4,7 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from choiceledger.estimation.budget.targets import estimate_non_private_errors
+from choiceledger.estimation.budget.targets import (
+    compute_answered_errors,
+    estimate_non_private_errors,
+)
 from choiceledger.estimation.inference.nonlinearity import widen_covariance
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession
@@ -24,7 +27,9 @@ class BaseFit:
         point: the estimate in the coordinates of scales, moved off a standard deviation of 0.
         axes: as columns. Of all whitening axes, they are the nearest to the parameters' ridges.
         gradient: at point. It and the covariances are along axes.
-        covariance: of the whole error in gradient. The next two are parts of it.
+        covariance: of the error in gradient. sampling_covariance is a part of it.
+        outage_covariance: what covariance must gain to hold for the residents of an outage too.
+        outage_share: the share of those residents.
         sampling_ratio: the median non-private error over that of sampling_covariance.
         hessian_error: the relative error of the Hessian along a typical direction.
         is_determined: whether each parameter has a standard error.
@@ -43,6 +48,7 @@ class BaseFit:
     covariance: FloatArray
     sampling_covariance: FloatArray
     outage_covariance: FloatArray
+    outage_share: float
     sampling_ratio: float
     hessian_error: float
     is_determined: Mask
@@ -53,7 +59,7 @@ class BaseFit:
 
     @property
     def noise_covariance(self) -> FloatArray:
-        return self.covariance - self.sampling_covariance - self.outage_covariance
+        return self.covariance - self.sampling_covariance
 
     @property
     def trip_count(self) -> float:
@@ -67,7 +73,8 @@ def create_base_fit(
     """Return None if the fit has no standard errors, or if it ran in an atlas."""
     if session.outcome is None or not any(estimate.standard_errors):
         return None
-    scales, inference = session.outcome
+    assert session.record
+    (scales, inference), measurements = session.outcome, session.record.measurements
     derivatives, count = inference.derivatives, session.context.resident_count
     stddevs = np.sqrt(count * np.diag(inference.inverse_hessian))
     correlations = count * inference.inverse_hessian / np.outer(stddevs, stddevs)
@@ -78,9 +85,10 @@ def create_base_fit(
 
     # The reported errors allow for more than the inference does, such as a skewed likelihood.
     errors = np.array(estimate.standard_errors, np.float64)
-    factors = np.fmax(errors / inference.standard_errors, 1)
+    factors = np.fmax(errors / compute_answered_errors(inference), 1)
     factors[list(scales.coordinates.indices)] = 1
-    covariance = widen_covariance(inference.covariance, factors)
+    outage_covariance = inference.outage_covariance
+    covariance = widen_covariance(inference.covariance - outage_covariance, factors)
     # The gradient vanishes at the estimate, except along a parameter that a bound holds.
     basis, estimated = derivatives.basis, scales.coordinates.convert_to_point(session.incumbent)
     step = basis.convert_step(estimated - derivatives.centre)
@@ -97,7 +105,8 @@ def create_base_fit(
         gradient=multipliers @ axes - to_axes @ (point - estimated),
         covariance=compute_sandwich_covariance(to_axes, covariance),
         sampling_covariance=compute_sandwich_covariance(to_axes, inference.sampling_covariance),
-        outage_covariance=compute_sandwich_covariance(to_axes, inference.outage_covariance),
+        outage_covariance=compute_sandwich_covariance(to_axes, outage_covariance),
+        outage_share=min(x.releases["score"].absence.outage_share for x in measurements),
         sampling_ratio=float(
             np.median(estimate_non_private_errors(inference) / inference.sampling_errors)
         ),

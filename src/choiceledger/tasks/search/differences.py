@@ -247,9 +247,14 @@ class _Rounds:
         self.cap_factor = max(cap_factor, self.cap_factor) if is_steering else cap_factor
         self.knot_factor = max(scores.cap / mean_norm / 4, 1.0)
         # Absent residents and departures affect a difference in proportion to its size.
+        # The base's outage is in its outage_covariance, so only a change of it counts here.
         changed_share = (result.changed_count - base.changed_count) / result.eligible_count
+        changed_share += max(base.outage_share - release.absence.outage_share, 0)
+        absence = release.absence.exclude_outage(
+            min(base.outage_share, release.absence.outage_share)
+        )
         absence_factor = (
-            release.absence.compute_variances(np.ones(1))[0]
+            absence.compute_variances(np.ones(1))[0]
             + compute_outage_ratios(changed_share, base.scales.active_fraction) ** 2
             + (1 / result.cohort_size - 1 / result.eligible_count)
         )

@@ -81,6 +81,7 @@ class VariantPlanner(ProcedurePlanner):
         values = np.array([task.start_values[name] for name in base_model.parameter_names])
         earlier_context = JobContext(0, record.spent_units, context.resident_count, 1.0)
         earlier = FitSession(base_model, earlier_context, values, mean_weight=record.mean_weight)
+        earlier.record = record
         earlier.outcome = (
             record.scales,
             infer_optimum(record.scales, record.measurements, earlier_context),
