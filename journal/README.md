@@ -403,6 +403,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [Stray quotation marks in adjacent rows lost a trip](bug-adjacent-quotes-in-padded-row-lose-trip.md)
 - [The advised `--append` stored earlier weeks twice](bug-advised-append-doubles-stored-weeks.md)
+- [Rounded times since 1970 were imported silently](bug-rounded-epoch-times.md)
 - [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
 - [Trips without coordinates escaped the limit on incomplete trips](bug-blank-coordinates-have-no-limit.md)
 - [One blank departure changed other residents' periods](bug-blank-departure-changes-other-trips.md)

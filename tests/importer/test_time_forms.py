@@ -1,6 +1,9 @@
 """Durations, departures and points as surveys and phone apps write them."""
 
+import datetime
+
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from choiceledger.dictionary.files import create_dictionary
@@ -48,6 +51,7 @@ def read_column(directory, name, cells, mapping=""):
         ("departure_time", "minutes since midnight", ["495", ""], [8.25, None]),
         ("departure_time", "seconds since midnight", ["45000"], [12.5]),
         ("started", "milliseconds since 1970", [f"{INSTANT}250", "-9"], [INSTANT + 0.25, None]),
+        ("started", "milliseconds since 1970", ["1.772463600E+12", "1.7724636E12"], [INSTANT] * 2),
         ("started", None, ["2026-03-02 15:00:00 UTC", "2026-03-02T15:00utc"], [INSTANT] * 2),
     ],
 )
@@ -69,11 +73,34 @@ def test_form_is_stored_in_the_unit_of_the_dictionary(tmp_path, name, form, cell
         ("departure_time", 'times.departure_time = "hhmm"', "8.15", "is not a time of the form"),
         ("departure_time", 'times.departure_time = "hhmm"', "9930", "under \\[missing\\]"),
         ("started", 'times.started = "milliseconds since 1970"', INSTANT, "is not a time"),
+        ("started", 'times.started = "milliseconds since 1970"', "1.77247E+12", "has rounded"),
+        ("started", 'times.started = "seconds since 1970"', "1.77246360e+09", "has rounded"),
     ],
 )
 def test_ambiguous_or_invalid_form_is_refused(tmp_path, name, mapping, cell, message):
     with pytest.raises(InputError, match=message):
         read_column(tmp_path, name, [cell], mapping)
+
+
+def test_parquet_time_is_stored_in_the_unit_of_the_dictionary(host):
+    columns = {
+        "resident_id": ["r001"],
+        "choice": ["walk"],
+        "departure_time": [datetime.time(8, 15)],
+    }
+    host.import_files(host.write_parquet(columns), dictionary=DICTIONARY)
+    assert host.read_column("departure_time") == [8.25]
+
+
+@pytest.mark.parametrize("mapping", ["", '\ntimes.departure_time = "seconds since 1970"'])
+@pytest.mark.parametrize("departure", [pa.array(["1.77246E+09"]), pa.array([INSTANT + 0.0], "f4")])
+def test_rounded_departure_selects_no_period(host, mapping, departure):
+    values = ["r001", "drive", "", -105.05, 39.75, -104.95, 39.75]
+    columns = {name: [x] for name, x in zip(HEADER.strip().split(","), values, strict=True)}
+    host.write_parquet(columns | {"departure_time": departure})
+    host.write_file((host.directory / "own.toml").read_text() + mapping, "own.toml")
+    with pytest.raises(InputError, match=r"column departure_time: .* a time that .* has rounded"):
+        run_import(diary="diary.parquet")
 
 
 def test_long_file_has_durations(tmp_path):

@@ -143,7 +143,8 @@ class ColumnReader:
             is_recoded = source_key in self._units or source_key in self._stored_labels
             if definition and is_time_unit(definition.unit) and not is_recoded:
                 cells = batch.get_cells(source_key)
-                if pa.types.is_string(cells.values.type) and cells.has_match(DURATION_PATTERN):
+                is_text = pa.types.is_string(value_type := cells.values.type)
+                if pa.types.is_time(value_type) or (is_text and cells.has_match(DURATION_PATTERN)):
                     forms[source_key] = "hh:mm:ss"
         records = batch.records
         for key, form in (forms | self.time_forms).items():

@@ -130,7 +130,7 @@ class DiaryFile:
         for batch in map(self.columns.rewrite_times, self.table.read_batches()):
             for key in (*self._resident_keys, *self.trip_ids.keys):
                 cells = batch.get_cells(key)
-                cells.check_exact_integers()
+                cells.check_exact_integers("an identifier")
                 is_missing = self.columns.find_missing_identifiers(cells, key)
                 if is_missing.any():
                     cause = f"missing {cells.column_name}"

@@ -23,7 +23,7 @@ from choiceledger.importer.merging.sorter import TripBlock
 from choiceledger.importer.readers.cells import Cells
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN, Locations, list_names
 from choiceledger.importer.readers.table_files import Batch
-from choiceledger.importer.readers.time_forms import parse_duration
+from choiceledger.importer.readers.time_forms import check_unrounded_time, parse_duration
 from choiceledger.importer.readers.values import (
     DAY_SECONDS,
     ColumnEncoder,
@@ -125,6 +125,7 @@ class PhoneDiaryFile(WideDiaryFile):
             is_complete = np.ones(len(block), np.bool_)
             if self._has_periods:
                 cells = batch.get_cells(self._departure_key)
+                cells.check_exact_integers("a time")
                 seconds = cells.parse_numbers(lambda text: self._parse_departure(text, self.parser))
                 is_complete = ~np.isnan(seconds)
                 for index in np.flatnonzero(~is_complete)[:1]:
@@ -301,6 +302,7 @@ class PhoneDiaryFile(WideDiaryFile):
         if ":" in text or (number := self.columns.create_parser().parse_number(text)) is None:
             written = parse_time(text, time_zone)
         elif _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
+            check_unrounded_time(text, number, number)
             written = datetime.datetime.fromtimestamp(number, time_zone)
         else:
             raise ValueError(_TIME_ERROR.format(text))

@@ -53,13 +53,13 @@ class Cells:
         flags: NDArray[np.bool_] = is_missing.to_numpy(zero_copy_only=False)
         return flags
 
-    def check_exact_integers(self) -> None:
-        """Raise InputError for an identifier that a floating-point type may have rounded."""
+    def check_exact_integers(self, noun: str) -> None:
+        """Raise InputError for an integer that a floating-point type may have rounded."""
         if pa.types.is_floating(self.values.type):
             numbers = self.values.to_numpy(zero_copy_only=False)
             for index in np.flatnonzero(np.spacing(np.abs(numbers)) > 1)[:1]:
                 raise InputError(
-                    f"{self.locate_cell(index)}: {numbers[index]:.0f} is an identifier that the "
+                    f"{self.locate_cell(index)}: {numbers[index]:.0f} is {noun} that the "
                     f"type {self.values.type} has rounded; export the original column as text"
                 )
 

@@ -70,7 +70,7 @@ def read_residents(path: Path, ignored_names: Iterable[str] = ()) -> list[Reside
 
     first_rows: dict[tuple[str | None, str], tuple[int, ResidentRow]] = {}
     for batch in table.read_batches():
-        batch.get_cells("resident_id").check_exact_integers()
+        batch.get_cells("resident_id").check_exact_integers("an identifier")
         columns, problems = {}, InputProblems()
         for key in filter(table.column_names.get, fields):
             field, parse = fields[key]
@@ -103,7 +103,7 @@ def read_resident_ids(path: Path) -> list[str]:
     parser = ValueParser(table.delimiter)
     parse_mark = functools.partial(_parse_optional_cell, lambda x: bool(x) and parser.parse_flag(x))
     for batch in table.read_batches():
-        (cells := batch.get_cells("resident_id")).check_exact_integers()
+        (cells := batch.get_cells("resident_id")).check_exact_integers("an identifier")
         values = cells.parse_values(_parse_resident_id)
         if "omitted" in table.column_names:
             marks = batch.get_cells("omitted").parse_values(parse_mark)

@@ -30,6 +30,8 @@ DURATION_PATTERN = r"^\s*(\d+ days?,? )?\d+:\d\d"
 # pandas and Python write the days of a duration before it.
 _CLOCK = re.compile(r"(?:(\d{1,4}) days?,? )?(\d{1,6}):([0-5]\d)(?::([0-5]\d))?([.,]\d+)?")
 _UNIT_SECONDS = {"milliseconds": 1e-3, "seconds": 1.0, "minutes": 60.0, "hours": 3600.0}
+# A spreadsheet saves a long number with as many digits as it displays.
+_SCIENTIFIC_NUMBER = re.compile(r"\d(?:[.,](\d+))?[eE]\+(\d+)")
 # A survey's day may go on past midnight.
 _MAX_CLOCK_SECONDS = 48 * 3600
 # The years 1973 to 2286.
@@ -45,6 +47,7 @@ def convert_times(
         is_missing = parser.is_missing(text) or normalize_label(text) in codes
         return np.nan if is_missing else _parse_seconds(text, form, parser)
 
+    cells.check_exact_integers("a time")
     seconds = cells.parse_numbers(parse_cell)
     is_null = np.isnan(seconds)
     milliseconds = np.rint(1000 * np.nan_to_num(seconds)).astype(np.int64)
@@ -59,6 +62,17 @@ def parse_duration(text: str) -> datetime.timedelta | None:
     if (match := _CLOCK.fullmatch(text)) and match[4]:
         return datetime.timedelta(seconds=_parse_clock(text, "hh:mm:ss"))
     return None
+
+
+def check_unrounded_time(text: str, number: float, seconds: float) -> None:
+    """Raise ValueError if text, which spells number and means seconds, omits whole seconds."""
+    if seconds >= _EPOCH_RANGE[0] and (match := _SCIENTIFIC_NUMBER.fullmatch(text)):
+        last_digit_seconds = 10 ** (int(match[2]) - len(match[1] or "")) * seconds / number
+        if round(last_digit_seconds) > 1:
+            raise ValueError(
+                f"{text!r} is a time that a spreadsheet has rounded; export the original column "
+                "with all of its digits"
+            )
 
 
 def _parse_clock(text: str, form: TimeForm) -> float:
@@ -89,6 +103,7 @@ def _parse_seconds(text: str, form: TimeForm, parser: ValueParser) -> float:
             seconds = number * _UNIT_SECONDS[form.split()[0]]
         lower, upper = _EPOCH_RANGE if form.endswith("1970") else (0, _MAX_CLOCK_SECONDS)
         if lower <= seconds < upper:
+            check_unrounded_time(text, number, seconds)
             return seconds
     raise ValueError(
         f"{text!r} is not a time of the form {form!r}; correct [times] in the mapping file, or "
