@@ -21,7 +21,9 @@ def check_private_fit(case, task, diaries, epsilon, max_width=3):
 
 def test_logistic_function_of_time_converges_from_default_starts():
     case = UNMATCHED_CASES["logistic"]
-    check_private_fit(case, FitTask(case.format_model()), case.generate_diaries(10_000, 4, 0), 3.0)
+    task, diaries = FitTask(case.format_model()), case.generate_diaries(10_000, 4, 0)
+    steps = check_private_fit(case, task, diaries, 3.0).steps
+    assert {len(step.plan.get_candidates()) for step in steps} == {64}
 
 
 @pytest.mark.parametrize(

@@ -240,8 +240,13 @@ class ResidentStatistics:
         return values[:, 1:] - values[:, :1]
 
     def _compute_pair_differences(self) -> FloatArray:
-        first, second = np.split(self._values.differences[:, 1:], 2, axis=1)
-        return second - first
+        """Average the copies of each pair. The last candidate repeats the one before it."""
+        values, count = self._values.differences[:, 1:], self.statistic.blocks[0].size
+        first, second = np.split(values[:, :-1], 2, axis=1)
+        gains = second - first
+        gains[:, -1] += (values[:, -1] - second[:, -1]) / 2
+        groups = np.resize(np.eye(count), (gains.shape[1], count))
+        return np.asarray(gains @ (groups / groups.sum(axis=0)))
 
     def _compute_first_differences(self) -> FloatArray:
         return self._probe_gains @ self._probes.stencil.first_difference_weights

@@ -54,7 +54,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
         has_large_attribute: whether any grid bends much earlier than for an indicator, minus a
             half.
         gains: those of the first candidates after the incumbent.
-        pair_gains: the others are two lists of equal length; the second's gains minus the first's.
+        pair_gains: the others are two lists of 31; each pair's mean gain over its copies in them.
         pair_products: each of those times the first, after division by pair_lengths.
         pair_log_gains: `compress_log_gains` of each, unweighted, over its pair_lengths and the
             root of the usable trips.
