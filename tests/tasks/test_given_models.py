@@ -67,6 +67,59 @@ def test_new_mode_reads_the_recorded_values_and_has_its_own_constant_and_availab
     assert result.statistics["revenue_change.tram"].value == pytest.approx(revenue)
 
 
+CROSS_NESTED_TEXT = """
+choice = "choice"
+parameters = { b_time = {}, theta_road = {}, theta_public = {}, alpha = {} }
+alternatives.drive = { utility = "b_time * km" }
+alternatives.bus = { utility = "b_time * time_bus" }
+alternatives.rail = { utility = "b_time * 9" }
+alternatives.walk = { utility = "b_time * 4 * km" }
+nests.public = { parameter = "theta_public", alternatives = ["bus", "rail"] }
+[nests.road]
+parameter = "theta_road"
+alternatives = ["drive", "Bus"]
+allocations = { BUS = "alpha" }
+"""
+CROSS_NESTED = create_given_model(
+    CROSS_NESTED_TEXT, {"b_time": -0.2, "theta_road": 0.7, "theta_public": 0.4, "alpha": 0.3}
+)
+
+
+@pytest.mark.parametrize(
+    ("changes", "tram_allocations"),
+    [
+        ({"tram.like": "bus"}, [0.3, 0.7, 0, 0]),
+        ({"tram.like": "bus", "tram.nest": "public"}, [0, 1, 0, 0]),
+        ({"tram.like": "bus", "tram.nest": "none"}, [0, 0, 0, 1]),
+        ({"tram.like": "rail"}, [0, 1, 0, 0]),
+        ({"tram.like": "walk", "tram.nest": "0.5"}, [0, 0, 1, 0]),
+    ],
+)
+def test_new_mode_of_a_cross_nested_logit(changes, tram_allocations):
+    times = {
+        "drive": TRIPS.km,
+        "bus": TRIPS.time_bus,
+        "rail": 9 + 0 * TRIPS.km,
+        "walk": 4 * TRIPS.km,
+    }
+    utilities = -0.2 * np.array([*times.values(), times[changes["tram.like"]]])
+    utilities[-1] += 0.3
+    # The nests are road, public, one that holds walk, and one for the tram alone.
+    allocations = [[1, 0, 0, 0], [0.3, 0.7, 0, 0], [0, 1, 0, 0], [0, 0, 1, 0], tram_allocations]
+    scales = np.array([0.7, 0.4, 0.5, 1])[:, None]
+    terms = (np.array(allocations)[..., None] * np.exp(utilities[:, None])) ** (1 / scales)
+    totals = terms.sum(axis=0)
+    weights = np.divide(totals**scales, totals, out=0 * totals, where=totals > 0)
+    expected = (terms * weights).sum(axis=1) / (totals**scales).sum(axis=0)
+    result = predict_on(CROSS_NESTED, TRIPS, changes | {"tram.added_constant": 0.3})
+    assert result.probabilities.filter(like="scenario").T.to_numpy() == pytest.approx(expected)
+
+
+def test_new_nest_within_a_cross_nest_is_refused():
+    with pytest.raises(ChoiceLedgerError, match="expected public, road or none, because"):
+        predict_on(CROSS_NESTED, TRIPS, {"tram.like": "bus", "tram.nest": "0.5"})
+
+
 @pytest.mark.parametrize(
     ("nest", "scale", "inner_scale"), [(None, 0.5, 1), ("transit", 0.5, 1), ("0.4", 0.5, 0.4)]
 )

@@ -218,22 +218,32 @@ def _assign_nest(table: dict[str, Any], fitted: Model, mode: _NewMode) -> None:
     nests, location = table.setdefault("nests", {}), f"{mode.name}.{_NEST}"
     if compute_name_key(mode.nest or "") == "none" and mode.nest not in nests:
         return
-    if any(nest.get("allocations") for nest in nests.values()):
-        raise ModelError(f"a new mode of a cross-nested logit needs {location} = none")
-    # The label by which a nest lists the original alternative.
     new_names = table["alternatives"].keys() - {item.name for item in fitted.alternatives}
-    owners = [
-        (nest, label)
-        for name, nest in nests.items()
-        for label in nest.get("alternatives", ())
-        if label not in new_names
-        and fitted.alternatives[find_alternative(name, label, fitted.alternatives)] is mode.original
-    ]
+
+    def list_labels(key: str) -> list[tuple[dict[str, Any], str]]:
+        """Return the nests that have the original alternative under key, with their label."""
+        return [
+            (nest, label)
+            for name, nest in nests.items()
+            for label in nest.get(key, ())
+            if label not in new_names
+            and fitted.alternatives[find_alternative(name, label, fitted.alternatives)]
+            is mode.original
+        ]
+
+    owners = list_labels("alternatives")
     if mode.nest in nests:
         nests[mode.nest].setdefault("alternatives", []).append(mode.name)
     elif mode.nest is None:
+        for nest, label in list_labels("allocations"):
+            nest["allocations"][mode.name] = nest["allocations"][label]
         for nest, _ in owners:
             nest["alternatives"].append(mode.name)
+    elif owners and any(nest.get("allocations") for nest in nests.values()):
+        raise ModelError(
+            f"{location} is {mode.nest!r}; expected {', '.join(nests)} or none, because a "
+            f"cross-nested logit has no nests within the nests of {mode.original.name}"
+        )
     else:
         try:
             value = float(mode.nest)
