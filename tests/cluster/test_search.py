@@ -83,6 +83,23 @@ def test_command_that_changes_a_job_names_the_search_of_a_member(cluster, search
     assert "study.1 is one model of a search; name the whole job, study" in get_error_line(result)
 
 
+def test_plan_forecasts_the_cost_of_a_catalog_or_of_several_files(cluster, tmp_path):
+    client, options = cluster.client, {"purpose": PURPOSE, "precision": 1.5, "epsilon": 2000.0}
+    plan, fit_plan = (client.plan(text, **options) for text in (CATALOG_TEXT, MODEL_TEXT))
+    assert (plan.model_count, fit_plan.model_count) == (4, 1)
+    assert fit_plan.rho < plan.rho
+    assert 1 / 3 < client.search(CATALOG_TEXT, **options).job.rho_spent / plan.rho < 3
+    paths = tmp_path / "catalog.toml", tmp_path / "model.toml"
+    for path, text in zip(paths, (CATALOG_TEXT, MODEL_TEXT), strict=True):
+        path.write_text(text)
+    assert cluster.run_json("plan", *paths, *BUDGET_ARGUMENTS)["model_count"] == 5
+    assert "such searches" in cluster.run_command("plan", paths[0], *BUDGET_ARGUMENTS).stdout
+    result = cluster.run_command("plan", paths[0], "--iterations", 9, *BUDGET_ARGUMENTS)
+    assert "a search takes neither" in get_error_line(result)
+    result = cluster.run_command("fit", paths[0], *BUDGET_ARGUMENTS)
+    assert "is a catalog; use `search`" in get_error_line(result)
+
+
 def test_waiting_for_a_member_waits_for_its_search(cluster):
     cluster.client.submit_search({"catalog": CATALOG_TEXT}, job_id="pending", **BUDGET)
     job = cluster.client.wait("pending.2")

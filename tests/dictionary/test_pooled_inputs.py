@@ -71,7 +71,7 @@ def test_availability_and_no_path_codes_apply_to_a_fit(tmp_path, trips):
     trips = trips.assign(time_transit=trips.time_transit.where(has_path, 99999))
     paths = write_files(tmp_path, trips[has_path | (trips.choice != "transit")])
     inputs = read_pooled_inputs(MODEL_TEXT, paths)
-    result = fit_pooled(inputs.model, inputs.diaries)
+    result = fit_pooled(inputs.models[0], inputs.diaries)
     assert not result.dropped_counts
     assert (abs(result.estimates - list(TRUE_VALUES.values())) < 3 * result.standard_errors).all()
 

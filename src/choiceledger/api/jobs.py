@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from choiceledger.api.tasks import AnyTaskRequest, FitRequest
+from choiceledger.api.tasks import AnyTaskRequest, FitRequest, SearchRequest
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.privacy.accounting import DEFAULT_DELTA, PrivacyParameterError, validate_delta
 from choiceledger.queries.results import ResultTable
@@ -49,7 +49,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 class PlanRequest(Budget, frozen=True, kw_only=True, omit_defaults=True):
     """usable_percent is the researcher's estimate of the residents with a trip that task uses."""
 
-    task: FitRequest | None = None
+    task: FitRequest | SearchRequest | None = None
     usable_percent: Annotated[float, Meta(gt=0, le=100)] | None = None
 
 
@@ -110,6 +110,8 @@ class Plan(msgspec.Struct, frozen=True):
         reserved_count: if the job would queue, the residents that it would wait for.
         epsilon, cap_epsilon: with a precision, what the fit should cost if no resident is extreme,
             and the most that it may. rho and the forecast are then those of the first.
+        model_count: the models of a search. The parameters and the precision are then those of its
+            largest base fit, and the steps are not forecast.
     """
 
     parameter_count: int
@@ -132,6 +134,7 @@ class Plan(msgspec.Struct, frozen=True):
     reserved_count: int = 0
     epsilon: float | None = None
     cap_epsilon: float | None = None
+    model_count: int = 1
 
 
 class AllResidentsInterval(msgspec.Struct, frozen=True):

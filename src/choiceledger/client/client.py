@@ -38,7 +38,7 @@ class Client(AnalysisClient):
 
     def plan(
         self,
-        model: ModelSource | None = None,
+        model: SearchSources | None = None,
         *,
         purpose: str,
         epsilon: float | None = None,
@@ -52,10 +52,11 @@ class Client(AnalysisClient):
         """Forecast a job's cohort, the allowance left and any model's precision, at no charge.
 
         Args:
+            model: a model file, or what `search` takes.
             usable_percent: the share of residents with at least one trip that the model uses.
                 Without it, a model with a filter or weight gets no single forecast of precision.
         """
-        task = None if model is None else _create_fit_request(model, iterations, start_from)
+        task = None if model is None else _create_planned_task(model, iterations, start_from)
         request = api.PlanRequest(
             task=task,
             purpose=purpose,
@@ -98,8 +99,12 @@ class Client(AnalysisClient):
             start_from: a finished fit whose estimates start the parameters of the same names.
                 If it is of the same model, its measurements count too.
         """
-        task = _create_fit_request(model, iterations, start_from, proposer)
-        return self.submit_task(task, **options)
+        from choiceledger.tasks.search.catalog import is_catalog
+
+        if is_catalog(text := read_model_source(model)):
+            raise JobError("the model file has options, so it is a catalog; use `search`")
+        start_id = None if start_from is None else get_fit_id(start_from)
+        return self.submit_task(tasks.FitRequest(text, iterations, proposer, start_id), **options)
 
     def extend(self, fit: FitReference, **options: Any) -> "FitResult":
         """Continue a finished fit from the measurements that it paid for, as a new job.
@@ -209,11 +214,15 @@ def _read_search_files(models: SearchSources) -> dict[str, str]:
     return files
 
 
-def _create_fit_request(
-    model: ModelSource,
-    iterations: int | None,
-    start_from: "FitReference | None",
-    proposer: tasks.Proposer = "surrogate",
-) -> tasks.FitRequest:
-    start_id = None if start_from is None else get_fit_id(start_from)
-    return tasks.FitRequest(read_model_source(model), iterations, proposer, start_id)
+def _create_planned_task(
+    models: SearchSources, iterations: int | None, start_from: "FitReference | None"
+) -> tasks.FitRequest | tasks.SearchRequest:
+    from choiceledger.tasks.search.catalog import is_catalog
+
+    files = _read_search_files(models)
+    if len(files) == 1 and not is_catalog(text := next(iter(files.values()))):
+        start_id = None if start_from is None else get_fit_id(start_from)
+        return tasks.FitRequest(text, iterations, start_from=start_id)
+    if iterations or start_from:
+        raise JobError("a search takes neither --iterations nor --start-from")
+    return tasks.SearchRequest(files)

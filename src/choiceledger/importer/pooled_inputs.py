@@ -33,13 +33,13 @@ from choiceledger.model.specification import Model, parse_model
 class PooledInputs:
     """dropped_counts holds, by cause, the trips of the files that diaries leaves out."""
 
-    model: Model
+    models: list[Model]
     diaries: Diaries
     dropped_counts: dict[str, int]
 
 
 def read_pooled_inputs(
-    model_text: str,
+    model_texts: str | Sequence[str],
     diary_paths: Sequence[Path],
     mapping_path: Path | None = None,
     dictionary_path: Path | None = None,
@@ -48,50 +48,60 @@ def read_pooled_inputs(
 ) -> PooledInputs:
     """Without dictionary_path, a dictionary is drafted from what most of the files agree on."""
     dictionary = read_dictionary(dictionary_path) if dictionary_path else None
-    model = parse_model(resolve_model(model_text, dictionary))
+    texts = [model_texts] if isinstance(model_texts, str) else model_texts
+    models, column_names = _resolve_models(texts, dictionary)
     settings = dataclasses.replace(
         read_settings(mapping_path, dictionary),
-        checked_keys=frozenset(map(compute_name_key, model.column_names)),
+        checked_keys=frozenset(map(compute_name_key, column_names)),
     )
     with ThreadPoolExecutor(thread_count or os.cpu_count()) as pool:
         tables = []
         for table in pool.map(lambda path: read_table(settings, [path]), diary_paths):
             check_plausibility(table.profiles[0])
-            _require_columns(table, model)
+            _require_columns(table, column_names)
             tables.append(table)
             report_progress(len(tables), len(diary_paths))
         if dictionary is None:
-            _require_values(tables, model)
+            _require_values(tables, column_names)
             profiles = [table.profiles[0] for table in tables]
             dictionary = draft_dictionary(profiles, settings.mapping.modes)
             with explain_draft():
                 list(pool.map(functools.partial(_check_table, settings, dictionary), tables))
-                model = parse_model(resolve_model(model_text, dictionary))
+                models, column_names = _resolve_models(texts, dictionary)
             for table in tables:
-                _require_columns(table, model)
+                _require_columns(table, column_names)
         dropped_counts = collections.Counter[str]()
         for table in tables:
             dropped_counts.update(table.skipped_counts)
         tables = _merge_shared_residents(settings, tables)
         if overridden_count := sum(table.overridden_trip_count for table in tables):
             dropped_counts["corrected by a later file"] = overridden_count
-        return PooledInputs(model, _join_tables(tables, model, dictionary, pool), dropped_counts)
+        diaries = _join_tables(tables, column_names, dictionary, pool)
+        return PooledInputs(models, diaries, dropped_counts)
 
 
-def _require_columns(table: DiaryTable, model: Model) -> None:
+def _resolve_models(
+    texts: Sequence[str], dictionary: Dictionary | None
+) -> tuple[list[Model], list[str]]:
+    """Also return the columns that any of the models reads."""
+    models = [parse_model(resolve_model(text, dictionary)) for text in texts]
+    return models, [*dict.fromkeys(name for model in models for name in model.column_names)]
+
+
+def _require_columns(table: DiaryTable, column_names: Sequence[str]) -> None:
     [profile] = table.profiles
-    for name in model.column_names:
+    for name in column_names:
         if table.diaries.trip_count and name not in table.diaries.columns:
             suggestion = suggest_name(name, profile.column_names)
             raise InputError(f"{profile.path} has no column {name!r}{suggestion}")
 
 
-def _require_values(tables: Sequence[DiaryTable], model: Model) -> None:
+def _require_values(tables: Sequence[DiaryTable], column_names: Sequence[str]) -> None:
     """A draft cannot tell the type of a column that has no value."""
     profiles = [table.profiles[0] for table in tables if table.diaries.trip_count]
     if not profiles:
         raise InputError("the diary files hold no usable trip")
-    for key in map(compute_column_key, model.column_names):
+    for key in map(compute_column_key, column_names):
         if not any(profile.columns[key].kind for profile in profiles):
             raise InputError(f"column {profiles[0].columns[key].name} is empty in every diary file")
 
@@ -117,13 +127,16 @@ def _merge_shared_residents(settings: ImportSettings, tables: list[DiaryTable]) 
 
 
 def _join_tables(
-    tables: Sequence[DiaryTable], model: Model, dictionary: Dictionary, pool: Executor
+    tables: Sequence[DiaryTable],
+    column_names: Sequence[str],
+    dictionary: Dictionary,
+    pool: Executor,
 ) -> Diaries:
-    """Return the model's columns of tables without common residents, under the dictionary."""
+    """Return the named columns of tables without common residents, under the dictionary."""
     if not tables:
         raise InputError("the diary files hold no usable trip")
     parts = [apply_constraints(table.diaries, dictionary.columns) for table in tables]
-    encoders = {name: ColumnEncoder() for name in model.column_names}
+    encoders = {name: ColumnEncoder() for name in column_names}
 
     def join_column(name: str) -> NDArray[np.float64]:
         return np.concatenate(

@@ -16,6 +16,7 @@ from choiceledger.cli.options import FILE, json_option, print_progress, print_re
 
 if TYPE_CHECKING:
     from choiceledger.estimation.pooled import PooledResult, ProgressCallback
+    from choiceledger.model.structure import Model
 
 _PROGRESS_INTERVAL_SECONDS = 10
 
@@ -51,48 +52,64 @@ def pooled_command(
     epsilon: float | None,
     as_json: bool,
 ) -> None:
-    """Fit a model to diary files that you hold, without privacy noise."""
+    """Fit a model to diary files that you hold, without privacy noise.
+
+    If MODEL is a catalog, fit its variants on the trips that all of them can use, and rank them.
+    """
+    from choiceledger.cli.research import pooled_rankings
     from choiceledger.estimation.inference.estimand import count_capped_residents
     from choiceledger.estimation.pooled import fit_pooled
     from choiceledger.importer.pooled_inputs import read_pooled_inputs
-    from choiceledger.model.families.correlated import summarize_covariance
     from choiceledger.model.specification import read_model_text
     from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
+    from choiceledger.tasks.search.catalog import expand_files, is_catalog
 
     rho_units = None if epsilon is None else convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
-    model_text = read_model_text(model_path)
+    text = read_model_text(model_path)
+    variants = expand_files({model_path.stem: text}) if is_catalog(text) else []
     with _display_progress() as report_progress:
         inputs = read_pooled_inputs(
-            model_text,
+            [pooled_rankings.validate_variant(item) for item in variants] or text,
             diary_paths,
             mapping_path,
             dictionary_path,
             thread_count,
             partial(report_progress, "Reading and checking the files"),
         )
-        resident_count = inputs.diaries.resident_count
+        inputs = pooled_rankings.select_common_trips(inputs) if variants else inputs
+        resident_count, results = inputs.diaries.resident_count, []
         capped_count = 0 if rho_units is None else count_capped_residents(rho_units, resident_count)
-        result = fit_pooled(
-            inputs.model,
-            inputs.diaries,
-            capped_fraction=capped_count / max(resident_count, 1),
-            thread_count=thread_count,
-            report_progress=report_progress,
+        for index, model in enumerate(inputs.models):
+            if variants:
+                report_progress("Fitting the variants", index, len(variants))
+            result = fit_pooled(
+                model,
+                inputs.diaries,
+                capped_fraction=capped_count / max(resident_count, 1),
+                thread_count=thread_count,
+                report_progress=(lambda *_: None) if variants else report_progress,
+            )
+            dropped_counts = Counter(inputs.dropped_counts) + Counter(result.dropped_counts)
+            results.append(replace(result, dropped_counts=dropped_counts))
+    documents, texts = [], []
+    for model, result in zip(inputs.models, results, strict=True):
+        moments = _summarize_moments(model, result)
+        documents.append(
+            _describe_result(result, moments) | {"capped_resident_count": capped_count}
         )
-    dropped_counts = Counter(inputs.dropped_counts) + Counter(result.dropped_counts)
-    result = replace(result, dropped_counts=dropped_counts)
-    moments = {
-        f"{kind}[{first},{second}]": pair
-        for (kind, first, second), pair in summarize_covariance(
-            inputs.model, result.estimates, result.covariance
-        ).items()
-    }
-    moments |= {f"class_share.{name}": pair for name, pair in result.class_shares.items()}
-    print_result(
-        _describe_result(result, moments) | {"capped_resident_count": capped_count},
-        _format_result(result, moments, inputs.model.weight_column, capped_count),
-        as_json,
-    )
+        texts.append(_format_result(result, moments, model.weight_column, capped_count))
+    if variants:
+        print_result(*pooled_rankings.rank_results(variants, documents, texts), as_json)
+    else:
+        print_result(documents[0], texts[0], as_json)
+
+
+def _summarize_moments(model: "Model", result: "PooledResult") -> _Moments:
+    from choiceledger.model.families.correlated import summarize_covariance
+
+    pairs = summarize_covariance(model, result.estimates, result.covariance)
+    moments = {f"{kind}[{first},{second}]": pair for (kind, first, second), pair in pairs.items()}
+    return moments | {f"class_share.{name}": pair for name, pair in result.class_shares.items()}
 
 
 @contextmanager

@@ -155,7 +155,7 @@ def follow_job(
 
 
 @click.command("plan")
-@click.argument("model", type=click.Path(path_type=Path), required=False)
+@click.argument("models", nargs=-1, type=click.Path(path_type=Path), metavar="[MODEL]...")
 @_search_options
 @_purpose_options
 @precision_options
@@ -166,14 +166,15 @@ def follow_job(
     help="Your estimate of the residents with at least one trip that passes MODEL's filter.",
 )
 @pass_client
-def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
+def plan_command(client: "Client", models: tuple[Path, ...], as_json: bool, **options: Any) -> None:
     """Show a job's cohort and the allowance left; spends nothing.
 
     With MODEL, also forecast the cost and the precision of its fit, and how many such fits remain.
+    With a catalog or several files, forecast those of their search.
     """
     from choiceledger.client.reporting.tables import format_plan
 
-    plan = client.plan(**options)
+    plan = client.plan(models or None, **options)
     print_result(plan, format_plan(plan), as_json)
 
 

@@ -1,6 +1,6 @@
 """The ranking of a search, as a table."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from choiceledger.api.jobs import SearchMember
 from choiceledger.client.reporting.formatting import Row, Table, format_number
@@ -30,7 +30,7 @@ def create_ranking_table(members: Sequence[SearchMember]) -> Table:
                 str(member.rank) if member.is_rank_resolved else ranks,
                 member.job_id,
                 member.name,
-                _format_options(member),
+                format_options(member.options),
                 "converged" + ", warnings" * bool(member.warnings) if member.converged else status,
                 str(member.parameter_count),
                 *numbers,
@@ -39,7 +39,7 @@ def create_ranking_table(members: Sequence[SearchMember]) -> Table:
     return Table("Ranking", rows, len(header) - 1, footnotes=_FOOTNOTES)
 
 
-def _format_options(member: SearchMember) -> str:
+def format_options(options: Mapping[str, str]) -> str:
     """Write a dropped parameter as -NAME, and leave out one that is kept."""
-    items = ((name, label) for name, label in member.options.items() if label != "kept")
+    items = ((name, label) for name, label in options.items() if label != "kept")
     return " ".join(f"-{name}" if x == "dropped" else f"{name}={x}" for name, x in items)

@@ -182,6 +182,13 @@ def format_job_list(jobs: Iterable[ListedJob]) -> str:
 
 def format_plan(plan: Plan) -> str:
     rows = [("Parameters", str(plan.parameter_count))] if plan.parameter_count else []
+    if is_search := plan.model_count > 1:
+        rows = [
+            (
+                "Models",
+                f"{plan.model_count}; a base fit has up to {plan.parameter_count} parameters",
+            )
+        ]
     rows += [
         ("Consenting", f"about {plan.consenting_count:,} residents"),
         ("Cohort", f"about {plan.cohort_size:,} can afford the whole job"),
@@ -199,14 +206,19 @@ def format_plan(plan: Plan) -> str:
             "" if index else "Allowance left",
             f"at least epsilon {allowance.epsilon:g} (rho {allowance.rho:.3g}) for about "
             f"{allowance.resident_count:,} residents"
-            + ("" if allowance.fit_count is None else f": {allowance.fit_count:,} such fits"),
+            + (
+                f": {count:,} such {'searches' if is_search else 'fits'}"
+                if (count := allowance.fit_count) is not None
+                else ""
+            ),
         )
         for index, allowance in enumerate(plan.remaining_allowances)
     ]
     if not plan.can_run:
         rows.append(("WARNING", "too few residents would take part, so the job cannot run"))
     elif plan.parameter_count:
-        rows.append(("Steps", f"about {plan.iteration_count:,}"))
+        if plan.iteration_count:
+            rows.append(("Steps", f"about {plan.iteration_count:,}"))
         if plan.standard_error_ratio is None:
             rows.append(("Precision", plan.precision_note or ""))
         else:

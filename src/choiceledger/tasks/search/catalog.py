@@ -56,6 +56,16 @@ def expand_files(files: Mapping[str, str]) -> list[Variant]:
     return list(variants.values())
 
 
+def is_catalog(text: str) -> bool:
+    """Return whether text has options. The parser of model files reports any other fault."""
+    try:
+        document = tomllib.loads(text.removeprefix("\ufeff"))
+        tables = document.get("parameters", {}).values()
+        return "options" in document or any("optional" in table for table in tables)
+    except (ValueError, RecursionError, AttributeError, TypeError):
+        return False
+
+
 def _check_count(variant_count: int) -> None:
     if variant_count > MAX_VARIANT_COUNT:
         raise ModelError(

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.api import jobs as api
+from choiceledger.dictionary.tasks import Task
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.residents.funding import CohortForecast
@@ -17,7 +18,8 @@ from choiceledger.privacy.accounting import (
 )
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.records import JobContext
-from choiceledger.tasks.registry import Forecast, describe_task, forecast_precision
+from choiceledger.tasks.registry import Forecast, describe_task, forecast_cost, forecast_precision
+from choiceledger.tasks.search.record import SearchTask
 
 # A plan is free, so exact counts would let a researcher watch single residents' rules change.
 _COUNT_MULTIPLE = 100
@@ -79,13 +81,17 @@ def add_fit_counts(plan: api.Plan, rho_units: int, quota_rho_units: int) -> api.
 
 
 def add_forecast(
-    plan: api.Plan, task: FitTask, context: JobContext, usable_percent: float | None
+    plan: api.Plan, task: Task, context: JobContext, usable_percent: float | None
 ) -> api.Plan:
     """Return plan with the precision of task, if usable_percent of the cohort have a usable trip.
 
     The other residents add zeros to each sum, whose noise does not depend on their number. So the
     precision is that of a smaller cohort. Only diaries could tell how many a filter keeps.
     """
+
+    if isinstance(task, SearchTask):
+        return _add_search_forecast(plan, task, context, usable_percent)
+    assert isinstance(task, FitTask)
 
     def count_usable_residents(percent: float) -> int:
         return round(context.resident_count * percent / 100)
@@ -115,6 +121,22 @@ def add_forecast(
     return msgspec.structs.replace(
         plan, iteration_count=forecast.iteration_count, precision_note=note, warnings=warnings
     )
+
+
+def _add_search_forecast(
+    plan: api.Plan, task: SearchTask, context: JobContext, usable_percent: float | None
+) -> api.Plan:
+    """A model's precision is that of one fit, with the part of the budget that one would cost."""
+    fit = max(task.unions, key=lambda item: len(describe_task(item).parameter_names))
+    precision = task.precision or api.DEFAULT_PRECISION
+    fit_cost, search_cost = (
+        forecast_cost(msgspec.structs.replace(item, precision=precision), context)
+        for item in (fit, task)
+    )
+    context = dataclasses.replace(context, rho_units=context.rho_units * fit_cost // search_cost)
+    fit = msgspec.structs.replace(fit, precision=task.precision)
+    plan = add_forecast(plan, fit, context, usable_percent)
+    return msgspec.structs.replace(plan, model_count=len(task.list_members()), iteration_count=None)
 
 
 def _summarize_allowances(cohort: CohortForecast, delta: float) -> tuple[api.Allowance, ...]:

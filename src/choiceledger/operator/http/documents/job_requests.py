@@ -12,7 +12,6 @@ from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.tasks import Task, check_units
 from choiceledger.estimation.reuse import is_record_readable
-from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.records import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.background import run_in_background
@@ -68,12 +67,6 @@ def create_task(call: Call, request: tasks.TaskRequest, parsed: Any = ()) -> Tas
         return request.create_task(_EarlierJobs(call), parsed)
     except RequestError as error:
         raise HttpError(HttpErrorCode.BAD_REQUEST, str(error)) from error
-
-
-def create_fit_task(call: Call, request: tasks.FitRequest) -> FitTask:
-    task = create_task(call, request)
-    assert isinstance(task, FitTask)
-    return task
 
 
 @dataclass(frozen=True)

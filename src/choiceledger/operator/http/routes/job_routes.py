@@ -39,7 +39,6 @@ from choiceledger.operator.http.documents.job_budgets import (
 )
 from choiceledger.operator.http.documents.job_plans import add_fit_counts, add_forecast, create_plan
 from choiceledger.operator.http.documents.job_requests import (
-    create_fit_task,
     create_task,
     get_own_job,
     get_readable_job,
@@ -88,11 +87,10 @@ async def plan_job(call: Call) -> api.Plan:
         cohort = call.service.forecast_cohort(use, budget.rho_units)
         return create_plan(cohort, 0, budget.rho_units, request.delta)
     task, description, constraints = await check_task(
-        call, set_precision(create_fit_task(call, request.task), budget)
+        call, set_precision(create_task(call, request.task), budget)
     )
     use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
     task, base_job_id = await attach_record(call, request.task, task, use, constraints)
-    assert isinstance(task, FitTask)
     instalment = await forecast_instalment(call, task, use, budget, base_job_id)
     cohort = call.service.forecast_cohort(use, min(instalment, budget.rho_units), base_job_id)
     rho_units, warnings = instalment, [] if constraints else [job_documents.NO_DICTIONARY_WARNING]
