@@ -4,6 +4,7 @@ import numpy as np
 
 from choiceledger.api.jobs import JobDetails, JobStatus, ParameterEstimate, Statistic
 from choiceledger.client.results import FitResult
+from choiceledger.consensus.entries import Member
 from choiceledger.model.specification import parse_model
 
 NORMAL = '{ distribution = "normal" }'
@@ -74,3 +75,8 @@ def create_correlated_result():
     """Two lognormal coefficients whose logarithms have CORRELATED_MOMENTS."""
     b_cost = LOGNORMAL.replace(" }", ', correlation = ["b_time"] }')
     return create_result([-0.3, -0.9, 0.8, -0.4, 0.5, 0.6], [0.02] * 6, LOGNORMAL, b_cost)
+
+
+FIRST, SECOND, THIRD = (
+    Member(f"operator-{index}", f"127.0.0.1:{index}1", f"127.0.0.1:{index}2") for index in (1, 2, 3)
+)

@@ -5,11 +5,7 @@ from unittest import mock
 from choiceledger.api.administration import MembershipDocument
 from choiceledger.client.administration import Administrator
 from choiceledger.client.connection import Connection
-from choiceledger.consensus.entries import Member
-
-FIRST, SECOND, THIRD = (
-    Member(f"operator-{index}", f"127.0.0.1:{index}1", f"127.0.0.1:{index}2") for index in (1, 2, 3)
-)
+from tests.client.documents import FIRST, SECOND, THIRD
 
 
 def test_only_the_removal_is_checked_against_leases():

@@ -10,7 +10,7 @@ from choiceledger.client.connection import Connection
 from choiceledger.client.errors import UnavailableError
 from choiceledger.consortium import ConsortiumError
 from choiceledger.ledger.outcomes import ErrorCode
-from tests.client.test_replacement import FIRST, SECOND, THIRD
+from tests.client.documents import FIRST, SECOND, THIRD
 
 
 @pytest.mark.parametrize("is_replacement", [False, True])

@@ -35,9 +35,9 @@ from choiceledger.simulation.local.workspace import open_workspace
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.credentials import Credentials
 from tests.cluster import handshake_flood
+from tests.cluster.actions import sign_revocation
 from tests.cluster.harness import RunningCluster
 from tests.cluster.population import MODEL_TEXT, PURPOSE, write_small_population
-from tests.cluster.test_floods import sign_revocation
 
 REVOCATION_COUNT = 100
 DEADLINE_SECONDS = 10

@@ -15,10 +15,9 @@ from choiceledger.operator.storage.backup import BackupError, back_up_ledger, re
 from choiceledger.simulation.cluster import reserve_addresses
 from choiceledger.simulation.local.processes import format_command
 from choiceledger.transport.identity import Role
+from tests.cluster.actions import OPERATOR_NAMES
 from tests.cluster.harness import get_error_line, run_command, wait_until
 from tests.cluster.population import RESIDENT_COUNT
-
-OPERATOR_NAMES = ("operator-0", "operator-1", "operator-2")
 
 
 def test_backup_taken_during_a_fit_restores_a_consortium_that_lost_every_disk(

@@ -15,9 +15,9 @@ from choiceledger.simulation.local.link_profiles import (
     choose_link_class,
 )
 from choiceledger.simulation.local.processes import get_state
+from tests.cluster.actions import replace_node
 from tests.cluster.harness import wait_until
 from tests.cluster.population import write_small_population
-from tests.cluster.test_node_faults import replace_node
 
 
 def test_fit_over_community_links_with_a_sharded_node(start_cluster, tmp_path):

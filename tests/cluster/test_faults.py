@@ -8,6 +8,7 @@ import pytest
 from choiceledger.client.client import Client
 from choiceledger.client.errors import UnavailableError
 from choiceledger.node.store.diary_store import DiaryStore
+from tests.cluster.actions import assert_steps_are_kept
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import RESIDENT_COUNT, TRUE_VALUES
 
@@ -32,16 +33,6 @@ def job_id(cluster):
     yield job_id
     cluster.client.cancel(job_id)
     assert_steps_are_kept(cluster, job_id, first_steps)
-
-
-def assert_steps_are_kept(cluster, job_id, expected_steps):
-    """Check the steps that were read earlier against a verified replay of the ledger."""
-    queries = cluster.list_queries(job_id)
-    assert [query["step"] for query in queries] == list(range(1, len(queries) + 1))
-    assert [
-        (query["committed_index"], list(query["parameters"].values()))
-        for query in queries[: len(expected_steps)]
-    ] == [(step.commit_index, step.parameters) for step in expected_steps]
 
 
 def list_followers(cluster):

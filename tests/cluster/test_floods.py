@@ -1,22 +1,19 @@
 """Revocations must succeed while an operator is saturated with other requests."""
 
 import asyncio
-import base64
 import functools
-import json
 import sys
-import uuid
 from collections import Counter
 
 import aiohttp
 import pytest
-from nacl.signing import SigningKey
 
 from choiceledger.importer.operations import import_diaries
 from choiceledger.node.store.residents import ResidentRow
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.credentials import Credentials
 from tests.cluster import handshake_flood
+from tests.cluster.actions import sign_revocation
 from tests.cluster.harness import TIMEOUT_SECONDS, wait_until
 from tests.cluster.population import PURPOSE, RESIDENT_COUNT
 
@@ -69,17 +66,6 @@ def test_floods_of_reads_and_enrolments_do_not_fail_revocations(start_cluster):
     )
     assert status_counts[200] >= READER_COUNT
     assert commit_indices == sorted(set(commit_indices))
-
-
-def sign_revocation(cluster, resident_id):
-    key = SigningKey(derive_resident_seed(cluster.layout.resident_secret, resident_id))
-    signed = key.sign(json.dumps({"action": "revoke", "request_id": uuid.uuid4().hex}).encode())
-    fields = {
-        "public_key": bytes(key.verify_key),
-        "message": signed.message,
-        "signature": signed.signature,
-    }
-    return {name: base64.b64encode(value).decode() for name, value in fields.items()}
 
 
 def test_burst_from_one_address_gets_no_connection_error(shared_cluster):

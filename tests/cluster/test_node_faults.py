@@ -9,25 +9,12 @@ from pathlib import Path
 import pytest
 
 import choiceledger
-from choiceledger.simulation.local.cluster_status import wait_until_ready
 from choiceledger.simulation.local.processes import format_command
-from tests.cluster.harness import TIMEOUT_SECONDS, wait_until
+from tests.cluster.actions import replace_node
+from tests.cluster.harness import wait_until
 from tests.cluster.population import RESIDENT_COUNT, write_small_population
 
 MOUNT_NAMESPACE_COMMAND = ["unshare", "--map-root-user", "--mount"]
-
-
-def replace_node(cluster, name, command, environment):
-    cluster.kill_processes(name)
-    with cluster.layout.get_log_path(name).open("wb") as log:
-        process = subprocess.Popen(
-            command, env=environment, stderr=log, cwd=Path(__file__).parents[2]
-        )
-    cluster.layout.get_pid_file(name).record_process(process.pid)
-    # The node may have to compile the kernels.
-    wait_until(lambda: "is running" in cluster.read_log(name) or process.poll(), 600)
-    assert process.poll() is None, cluster.read_log(name)
-    wait_until_ready(cluster.layout, print, TIMEOUT_SECONDS)
 
 
 def test_node_slower_than_the_timeout_costs_one_query_and_returns(start_cluster, tmp_path):

@@ -4,9 +4,8 @@ import sys
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.audit.verifier import Replay
+from tests.cluster.actions import assert_steps_are_kept, replace_node
 from tests.cluster.harness import wait_until
-from tests.cluster.test_faults import assert_steps_are_kept
-from tests.cluster.test_node_faults import replace_node
 
 
 def count_open_queries(cluster, job_id):

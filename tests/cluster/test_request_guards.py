@@ -22,8 +22,8 @@ from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.listener import HANDSHAKE_TIMEOUT_SECONDS
+from tests.cluster.actions import sign_revocation
 from tests.cluster.harness import TIMEOUT_SECONDS
-from tests.cluster.test_floods import sign_revocation
 
 needs_addresses = pytest.mark.skipif(sys.platform != "linux", reason="needs 127.0.0.2")
 

@@ -6,9 +6,9 @@ import shutil
 from choiceledger.ledger.residents.history_copies import HISTORY_FILE_NAME
 from choiceledger.operator.storage.backup import back_up_ledger, restore_ledger
 from choiceledger.operator.storage.surviving_disks import read_histories
+from tests.cluster.actions import OPERATOR_NAMES
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import RESIDENT_COUNT
-from tests.cluster.test_backup import OPERATOR_NAMES
 
 
 def test_second_restore_of_a_backup_erases_the_abandoned_keys(start_cluster, tmp_path):

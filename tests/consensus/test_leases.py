@@ -9,7 +9,7 @@ from choiceledger.consensus.leases import LEASE_DURATION_HOURS, MINORITY_DELAY_M
 from choiceledger.consensus.membership import MembershipError
 from choiceledger.consensus.messages import RecoveryReport
 from tests.consensus.helpers import change_members, replace_operator, start_cluster
-from tests.consensus.test_restored_disks import (
+from tests.consensus.restored_disks import (
     check_restored_minority_waits,
     force_recovery_of,
     grow_cluster,

@@ -7,43 +7,17 @@ from choiceledger.consensus.log import ForkError
 from choiceledger.consensus.membership import MembershipError
 from choiceledger.consensus.timing import FORCED_RECOVERY_TIMEOUT_MS, UNKNOWN_OPERATOR_TIMEOUT_MS
 from tests.consensus.helpers import (
-    change_members,
     replace_operator,
     restart_operator,
     start_cluster,
 )
+from tests.consensus.restored_disks import (
+    check_restored_minority_waits,
+    force_recovery_of,
+    grow_cluster,
+    restore_disks,
+)
 from tests.deterministic.restore_run import create_backup
-
-
-def grow_cluster(cluster, operator_count, is_forced=True):
-    while len(cluster.members) < operator_count:
-        joiner = cluster.create_operator()
-        joiner.start()
-        change_members(cluster, [*cluster.members, joiner], is_forced)
-        cluster.wait_for_convergence()
-
-
-def restore_disks(operators, image):
-    for operator in operators:
-        operator.restore_disk(image)
-        operator.start()
-
-
-def force_recovery_of(survivors, number):
-    for operator in survivors:
-        operator.replica.force_recovery([survivor.name for survivor in survivors], number)
-
-
-def check_restored_minority_waits(cluster, restored, image):
-    entry = cluster.commit_payload(b"revocation")
-    intact = [operator for operator in cluster.members if operator not in restored]
-    cluster.partition(intact, [each for each in cluster.processes if each not in intact])
-    restore_disks(restored, image)
-    cluster.run_for(10_000)
-    assert not any(operator.replica.is_recovered for operator in restored)
-    cluster.network.heal()
-    cluster.wait_for_convergence()
-    assert all(entry in operator.disk.image.entries for operator in restored)
 
 
 @pytest.mark.parametrize("is_backup", [True, False])

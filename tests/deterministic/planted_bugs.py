@@ -252,3 +252,6 @@ def charge_twice_after_failover(patch: MonkeyPatch) -> None:
 
     patch.setattr(QueryPipeline, "_unmask_query", seal_again)
     patch.setattr(QueryTable, "seal_cohort", accept_repeated_seal)
+
+
+MAX_SEED_COUNT = 1000

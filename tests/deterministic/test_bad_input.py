@@ -10,8 +10,8 @@ from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.node.store.diary_store import StoredResident
 from choiceledger.protocol.sync import SyncReply, SyncRequest
 from tests.deterministic import fixtures
+from tests.deterministic.actions import start_system, submit_job
 from tests.deterministic.scheduler import InvariantError
-from tests.deterministic.test_scenarios import start_system, submit_job
 
 
 @pytest.fixture

@@ -9,10 +9,10 @@ from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.divergence import StateDivergedError
 from choiceledger.operator.messages import MembershipChange
 from tests.deterministic import fixtures
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import EMPTY_IMAGE
 from tests.deterministic.system import System
-from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 OFFSET_MS = 30 * 24 * 3_600_000
 

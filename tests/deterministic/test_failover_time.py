@@ -3,8 +3,8 @@
 import pytest
 
 from tests.deterministic import fixtures
+from tests.deterministic.actions import start_system, submit_job
 from tests.deterministic.network import NetworkConditions
-from tests.deterministic.test_scenarios import start_system, submit_job
 
 
 def start_job_beside_frozen_nodes(monkeypatch):

@@ -4,8 +4,8 @@ import pytest
 
 from choiceledger.operator import local_ledger
 from choiceledger.operator.queries import coordinator
+from tests.deterministic.actions import start_system, wait_until_finished
 from tests.deterministic.system_run import run_system_seed
-from tests.deterministic.test_scenarios import start_system, wait_until_finished
 
 
 @pytest.fixture(autouse=True)

@@ -13,8 +13,8 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
 from choiceledger.relay.core import TICK_INTERVAL_MS
 from tests.deterministic import fixtures
+from tests.deterministic.actions import start_system
 from tests.deterministic.network import NetworkConditions
-from tests.deterministic.test_scenarios import start_system
 
 SCORING_MS = 100
 SMALL_NODE_NAME, LARGE_NODE_NAME = "node-4", "node-0"

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from choiceledger.ledger import entries
 from choiceledger.tasks.registry import decode_task, encode_task
 from tests.deterministic import fixtures
-from tests.deterministic.test_scenarios import start_system, wait_until_finished
+from tests.deterministic.actions import start_system, wait_until_finished
 
 STEP_COUNT = 4
 

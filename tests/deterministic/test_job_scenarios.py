@@ -8,10 +8,10 @@ from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ArchiveReply, SnapshotReply
 from tests.deterministic import fixtures
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 from tests.deterministic.disk import EMPTY_IMAGE
 from tests.deterministic.system import System
 from tests.deterministic.system_run import check_progress
-from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 
 def test_timing_queries_and_cancelling_them_is_rate_limited():

@@ -5,7 +5,7 @@ import pytest
 from choiceledger.ledger.entries import QueryAbandoned
 from choiceledger.ledger.jobs.records import JobState
 from choiceledger.protocol.presence import QUERY_VERSION
-from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 
 
 def replace_leader(system):

@@ -14,7 +14,7 @@ from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
 from choiceledger.protocol.presence import RelayStatus
 from choiceledger.queries.node_weights import WeightCalibration
 from tests.deterministic import fixtures
-from tests.deterministic.test_scenarios import start_system, wait_until_finished
+from tests.deterministic.actions import start_system, wait_until_finished
 
 DEFAULT_LIMITS = entries.OutageLimits()
 

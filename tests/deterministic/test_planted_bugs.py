@@ -4,11 +4,10 @@ import pytest
 
 from tests.deterministic import planted_bugs as bugs
 from tests.deterministic.consensus_run import run_consensus_seed
+from tests.deterministic.planted_bugs import MAX_SEED_COUNT
 from tests.deterministic.restore_run import run_restore_seed
 from tests.deterministic.scheduler import InvariantError
 from tests.deterministic.system_run import run_system_seed
-
-MAX_SEED_COUNT = 1000
 
 
 def run_seed_unless_plan_is_refused(operator_count, seed):

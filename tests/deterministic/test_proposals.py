@@ -12,7 +12,7 @@ from choiceledger.protocol.sync import SyncReply, SyncRequest
 from choiceledger.queries.records import MAX_WORD_COUNT
 from choiceledger.transport.links import MAX_FRAME_BYTES
 from tests.deterministic import fixtures, promise_checker
-from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 
 
 @pytest.fixture

@@ -7,14 +7,14 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import Job
 from choiceledger.privacy import word_packing
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
-from tests.deterministic.planted_bugs import keep_queries_after_rejected_move
-from tests.deterministic.scheduler import InvariantError
-from tests.deterministic.system import System
-from tests.deterministic.test_scenarios import (
+from tests.deterministic.actions import (
     start_system,
     wait_for_seal_without_shares,
     wait_until_finished,
 )
+from tests.deterministic.planted_bugs import keep_queries_after_rejected_move
+from tests.deterministic.scheduler import InvariantError
+from tests.deterministic.system import System
 
 
 def submit_job(system: System, timeout_ms: int = 60_000) -> Job:

@@ -3,10 +3,10 @@
 import pytest
 
 from choiceledger.operator.http.read_rounds import ReadRounds
+from tests.deterministic.actions import start_system
+from tests.deterministic.planted_bugs import MAX_SEED_COUNT
 from tests.deterministic.scheduler import InvariantError
 from tests.deterministic.system_run import run_system_seed
-from tests.deterministic.test_planted_bugs import MAX_SEED_COUNT
-from tests.deterministic.test_scenarios import start_system
 
 
 def test_a_thousand_reads_in_a_second_take_few_rounds(monkeypatch):

@@ -7,38 +7,20 @@ from pyroaring import BitMap
 from choiceledger.ledger import entries
 from choiceledger.protocol.presence import RelayStatus
 from tests.deterministic import fixtures
-from tests.deterministic.test_scenarios import start_system, wait_until_finished
-
-RESIDENTS = fixtures.get_residents(4)
+from tests.deterministic.actions import (
+    RESIDENTS,
+    count_moved_residents,
+    declare_move,
+    get_node_index,
+    revoke_earlier_name,
+    start_system,
+    wait_until_finished,
+)
 
 
 @pytest.fixture
 def system():
     return start_system()
-
-
-def get_node_index(system, position):
-    return system.promises.reference.registry.nodes_by_name[system.nodes[position].name].index
-
-
-def revoke_earlier_name(system):
-    """Its residents are assigned to the new name."""
-    system.nodes[4].crash()
-    system.commit_command(entries.CredentialRevoked(system.nodes[4].name, "administrator"))
-    declare_move(system)
-
-
-def declare_move(system):
-    rows = BitMap(system.promises.reference.consent.get_roster(get_node_index(system, 4)).values())
-    names = (system.nodes[index].name for index in (4, 5))
-    system.commit_command(entries.MoveDeclared(*names, rows.serialize(), "administrator"))
-
-
-def count_moved_residents(system):
-    system.run_for(12_000)
-    assert len(system.promises.reference.consent) == sum(fixtures.NODE_SIZES)
-    readiness = system.nodes[5].core.sync.readiness
-    return readiness and int((readiness.rows >= 0).sum())
 
 
 def test_residents_move_if_the_earlier_name_is_revoked_last(system):

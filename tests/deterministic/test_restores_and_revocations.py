@@ -7,14 +7,10 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import MembershipChange, RevocationNotice, SnapshotRequest
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import EMPTY_IMAGE
 from tests.deterministic.restore_run import create_backup
-from tests.deterministic.test_scenarios import (
-    start_system,
-    submit_job,
-    wait_until_finished,
-)
 
 
 def create_removal(system, operator):

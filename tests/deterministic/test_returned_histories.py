@@ -7,6 +7,16 @@ from choiceledger.operator.queries import history_server
 from choiceledger.protocol.presence import View
 from choiceledger.protocol.sync import HistoryPage, HistoryRequest
 from tests.deterministic import fixtures
+from tests.deterministic.actions import (
+    RESIDENT_ID,
+    RESIDENTS,
+    count_moved_residents,
+    get_row,
+    revoke_earlier_name,
+    start_system,
+    submit_job,
+    wait_until_finished,
+)
 from tests.deterministic.network import NetworkConditions
 from tests.deterministic.restore_run import create_backup
 from tests.deterministic.system import System
@@ -15,18 +25,6 @@ from tests.deterministic.system_run import (
     Workload,
     are_all_nodes_ready,
     check_progress,
-)
-from tests.deterministic.test_renamed_node import (
-    RESIDENTS,
-    count_moved_residents,
-    revoke_earlier_name,
-)
-from tests.deterministic.test_scenarios import (
-    RESIDENT_ID,
-    get_row,
-    start_system,
-    submit_job,
-    wait_until_finished,
 )
 
 

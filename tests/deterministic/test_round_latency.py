@@ -9,8 +9,8 @@ from choiceledger.ledger import entries
 from choiceledger.protocol.queries import NodeAnswer, NodeQuery
 from choiceledger.relay.core import TICK_INTERVAL_MS
 from tests.deterministic import fixtures
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 from tests.deterministic.network import NetworkConditions
-from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 ROUND_TRIP_MS, NODE_COUNT, STEP_COUNT = 15, 40, 12
 

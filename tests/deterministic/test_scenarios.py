@@ -8,13 +8,20 @@ import pytest
 
 from choiceledger.consensus.messages import Message, VoteRequest
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs.records import Job, JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.operator.messages import ShareReply
 from choiceledger.privacy.checksums import get_weights
 from choiceledger.protocol.queries import NodeAnswer, NodeQuery, PartialSum, QueryBatch
 from choiceledger.protocol.sync import SyncReply, SyncRequest
 from tests.deterministic import fixtures
+from tests.deterministic.actions import (
+    RESIDENT_ID,
+    get_row,
+    start_system,
+    submit_job,
+    wait_for_seal_without_shares,
+    wait_until_finished,
+)
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import PowerLossError
 from tests.deterministic.network import NetworkConditions
@@ -22,40 +29,10 @@ from tests.deterministic.system import REVOCATION_TIMEOUT_MS, System
 from tests.deterministic.system_processes import NodeProcess
 from tests.deterministic.system_run import check_progress
 
-RESIDENT_ID = fixtures.SIGNER_IDS[0]
-
-
-def start_system(operator_count: int = 3) -> System:
-    system = System(operator_count)
-    system.start()
-    system.wait_for_nodes(len(system.nodes))
-    system.run_for(1000)
-    return system
-
 
 @pytest.fixture
 def system() -> System:
     return start_system()
-
-
-def submit_job(system: System, step_count: int = 5, timeout_ms: int = 3000) -> Job:
-    submission = system.create_job(step_count, timeout_ms)
-    system.commit_command(submission)
-    return system.get_job(submission.job_id)
-
-
-def wait_until_finished(system: System, job: Job) -> None:
-    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 60_000)
-
-
-def wait_for_seal_without_shares(system: System, job: Job):
-    system.filter_message = lambda _sender, _recipient, message: not isinstance(message, ShareReply)
-    system.wait_until(lambda: job.query and job.query.seal, "seal")
-    return job.query
-
-
-def get_row(system: System, resident_id: str) -> int:
-    return list(system.promises.reference.consent.resident_ids).index(resident_id)
 
 
 def test_reenrolment_after_a_lost_disk_keeps_rows_revocations_and_spending(system):

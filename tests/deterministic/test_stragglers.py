@@ -8,7 +8,7 @@ from choiceledger.ledger import entries
 from choiceledger.protocol.queries import NodeQuery, QueryCutoff, QueryProgress
 from choiceledger.relay.core import NODE_TIMEOUT_MS
 from tests.deterministic import fixtures
-from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 
 SLOW_MS = 1500
 

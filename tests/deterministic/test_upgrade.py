@@ -11,9 +11,9 @@ from choiceledger.ledger.rules import Rules
 from choiceledger.operator import core, peers
 from choiceledger.operator.messages import ForwardedCommand, PeerHeartbeat
 from tests.deterministic import fixtures, promise_checker
+from tests.deterministic.actions import start_system, submit_job, wait_until_finished
 from tests.deterministic.restore_run import create_backup
 from tests.deterministic.system import System
-from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 EARLIER_VERSION = entries.FORMAT_VERSION - 1
 FORMAT_1_JOB_ENTRY = (

@@ -5,12 +5,14 @@ import pytest
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
 from tests.deterministic import fixtures
-from tests.deterministic.test_scenarios import (
+from tests.deterministic.actions import (
+    force_recovery,
+    restore_majority,
     start_system,
+    submit_table,
     wait_for_seal_without_shares,
     wait_until_finished,
 )
-from tests.deterministic.test_voids import force_recovery, restore_majority, submit_table
 
 
 @pytest.mark.parametrize("cause", ["lost key", "backup"])

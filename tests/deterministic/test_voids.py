@@ -13,13 +13,16 @@ from choiceledger.operator.queries import pipeline
 from choiceledger.operator.queries.coordinator import Coordinator
 from choiceledger.tasks.registry import decode_task, encode_task
 from tests.deterministic import fixtures, promise_checker
-from tests.deterministic.restore_run import create_backup
-from tests.deterministic.test_scenarios import (
+from tests.deterministic.actions import (
+    force_recovery,
+    restore_majority,
     start_system,
     submit_job,
+    submit_table,
     wait_for_seal_without_shares,
     wait_until_finished,
 )
+from tests.deterministic.restore_run import create_backup
 
 
 @pytest.fixture
@@ -67,13 +70,6 @@ def test_change_of_operators_waits_for_a_sealed_query(system):
     system.run_for(6000)
     assert_finishes_without_a_void(system, job, query)
     assert system.promises.reference.membership.members == members
-
-
-def force_recovery(system, operators):
-    system.filter_message = lambda *_: True
-    for operator in operators:
-        operator.start()
-        operator.force_recovery([each.name for each in operators])
 
 
 def record_released_queries(system):
@@ -199,11 +195,6 @@ def test_no_leader_releases_a_recovered_search_query_whatever_the_nodes_remember
     assert query.hash not in released
 
 
-def submit_table(system):
-    """Return a job of one query, which is no search query."""
-    return submit_job(system, step_count=1)
-
-
 @pytest.mark.parametrize("is_committed", [False, True])
 def test_forced_recovery_of_intact_disks_keeps_a_query_that_feeds_the_result(system, is_committed):
     job, leader = submit_table(system), system.find_leader()
@@ -269,17 +260,6 @@ def test_paid_query_whose_nodes_stay_away_after_a_forced_recovery_blocks_no_othe
     force_recovery(system, system.members[:2])
     system.wait_for_nodes(3)
     wait_until_finished(system, submit_job(system))
-
-
-def restore_majority(system, keeps_keys):
-    """Restore two of three operators from the leader's backup, and force their recovery."""
-    backup, survivors = create_backup(system.find_leader()), system.members[:2]
-    system.crash(system.members)
-    for operator in survivors:
-        key = operator.key
-        operator.restore_disk(backup)
-        operator.key = key if keeps_keys else None
-    force_recovery(system, survivors)
 
 
 @pytest.mark.parametrize("keeps_keys", [False, True])

@@ -4,13 +4,8 @@ import pytest
 
 from choiceledger.ledger import entries
 from choiceledger.operator.workers.messages import WorkerKind
+from tests.deterministic.actions import RESIDENT_ID, start_system, submit_job, wait_until_finished
 from tests.deterministic.system_run import check_progress
-from tests.deterministic.test_scenarios import (
-    RESIDENT_ID,
-    start_system,
-    submit_job,
-    wait_until_finished,
-)
 
 
 @pytest.mark.parametrize("kind", WorkerKind)

@@ -1,7 +1,5 @@
 """Synthetic stand-ins for the kinds of real survey that defeat a simpler estimator."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
@@ -21,13 +19,9 @@ from tests.estimation.binary_logits import (
     fit_pooled_logit,
     generate_binary_diaries,
 )
+from tests.estimation.support import replace_columns
 
 SEEDS = range(3)
-
-
-def replace_columns(**columns):
-    diaries = generate_binary_diaries()
-    return replace(diaries, columns={**diaries.columns, **columns})
 
 
 def draw_resident_values(lower, upper):

@@ -22,7 +22,7 @@ from tests.estimation.binary_logits import (
     fit_pooled_logit,
     generate_binary_diaries,
 )
-from tests.estimation.test_hard_models import replace_columns
+from tests.estimation.support import replace_columns
 
 CITY_LOGIT_TEXT = MISSPECIFIED_MODELS["city_logit"]
 

@@ -6,6 +6,7 @@ import pytest
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.model.data.diaries import Diaries
 from tests.estimation.binary_logits import LOGIT_TASK
+from tests.estimation.support import sum_capped_rows
 
 
 def run_fits(lengths, seeds):
@@ -18,11 +19,6 @@ def run_fits(lengths, seeds):
     nodes = InProcessNodes(LOGIT_TASK, [diaries], 0)
     results = [run_job(LOGIT_TASK, nodes, 1.0, seed, offline_fraction=0) for seed in seeds]
     return [result for result in results if result.estimate.converged], diaries
-
-
-def sum_capped_rows(rows, cap):
-    """Return the sum of rows, each shortened to a norm of at most cap."""
-    return cap / np.linalg.norm(rows, axis=1).clip(cap) @ rows
 
 
 def compute_capped_total(diaries, parameters, cap):

@@ -15,16 +15,16 @@ from benchmarks.cases.nonlinear_models import (
 from choiceledger.estimation.inference.convergence import check_convergence
 from choiceledger.model.defaults import MIN_NEST_PARAMETER
 from choiceledger.queries.records import ColumnRange
-from tests.estimation.nonlinear_fits import (
-    assert_no_wrong_parameter,
-    assert_within_standard_errors,
-    run_fit_on_copies,
-)
-from tests.estimation.test_information import (
+from tests.estimation.collinear_cases import (
     LINEAR_TERMS,
     LINEAR_TRUTH,
     create_collinear_case,
     run_fit_on_repeated_trips,
+)
+from tests.estimation.nonlinear_fits import (
+    assert_no_wrong_parameter,
+    assert_within_standard_errors,
+    run_fit_on_copies,
 )
 
 WEAK_NEST_CASE = NonlinearCase(

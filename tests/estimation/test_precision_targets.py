@@ -19,7 +19,7 @@ from tests.estimation.binary_logits import (
     fit_pooled_logit,
     generate_binary_diaries,
 )
-from tests.estimation.test_hard_models import replace_columns
+from tests.estimation.support import replace_columns
 
 CAP_EPSILON = 20.0
 

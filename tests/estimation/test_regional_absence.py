@@ -12,7 +12,7 @@ from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import Classification, TableDefinition, Weight
 from choiceledger.tasks.screen.record import ScreeningTask
 from choiceledger.tasks.tabulate.record import TabulationTask
-from tests.estimation.test_population_changes import (
+from tests.estimation.departures import (
     MODEL_TEXT,
     RESIDENT_COUNT,
     TRIP_COUNT,

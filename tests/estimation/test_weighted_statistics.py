@@ -6,8 +6,8 @@ import pytest
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.data.diaries import Diaries
-from tests.estimation.test_log_likelihood_totals import sum_capped_rows
-from tests.estimation.test_population_changes import MODEL_TEXT
+from tests.estimation.departures import MODEL_TEXT
+from tests.estimation.support import sum_capped_rows
 
 
 @pytest.mark.parametrize(

@@ -12,8 +12,7 @@ import pytest
 from choiceledger.importer.erasure import erase_diary
 from choiceledger.importer.errors import InputError
 from tests.cluster.harness import run_command
-from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host
-from tests.node.test_resident_independence import PHONE_MAPPING
+from tests.node.hosts import APPEND, EXAMPLES, MERGE, PHONE_MAPPING, Host
 
 UNDATED, DATED = "resident_id,choice,time", "resident_id,choice,date,time,cost,distance"
 WEEK = ["r001,bus,10", "r001,bus,10", "r002,car,20"]

@@ -2,7 +2,6 @@ import csv
 import itertools
 import json
 import lzma
-import shutil
 import zipfile
 
 import h5py
@@ -10,9 +9,7 @@ import hdf5plugin
 import numpy as np
 import pandas as pd
 import pytest
-from click.testing import CliRunner
 
-from choiceledger.cli.hosting.node import node_command
 from choiceledger.dictionary.files import read_dictionary
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.importer.errors import InputError
@@ -27,27 +24,9 @@ from choiceledger.simulation.synthetic.populations import (
     resize_population,
 )
 from choiceledger.simulation.synthetic.synth import write_population
-from tests.node.hosts import EXAMPLES, MERGE, Host
-
-HEADER = "resident_id,choice,departure_time,x0,y0,x1,y1\n"
-TRIP = "r001,drive,2026-03-02 08:00,-105.05,39.75,-104.95,39.75\n"
-
-
-@pytest.fixture
-def host(tmp_path, monkeypatch):
-    shutil.copytree(EXAMPLES.parent / "phone-host", tmp_path, dirs_exist_ok=True)
-    monkeypatch.chdir(tmp_path)
-    host = Host(tmp_path)
-    host.write_file('locations = {origin = ["x0", "y0"], destination = ["x1", "y1"]}', "own.toml")
-    host.write_file(HEADER + TRIP, "own.csv")
-    return host
-
-
-def run_import(*options, diary="own.csv", mapping="own.toml", skims="skims.toml"):
-    arguments = ["import", ".", diary, "--mapping", mapping, "--zones", "zones.geojson", "--json"]
-    arguments += ["--skims", skims, "--residents", str(EXAMPLES / "residents.csv"), *options]
-    arguments += ["--link-address", "ledger.example:443"]
-    return json.loads(CliRunner().invoke(node_command, arguments, catch_exceptions=False).stdout)
+from tests.importer.phone_host import HEADER, TRIP, run_import
+from tests.importer.phone_host import host as host
+from tests.node.hosts import MERGE
 
 
 def replace_text(host, name, old, new):

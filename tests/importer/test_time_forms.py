@@ -10,7 +10,7 @@ from choiceledger.dictionary.files import create_dictionary
 from choiceledger.importer.errors import InputError
 from choiceledger.importer.settings import read_settings
 from choiceledger.importer.tables import read_table
-from tests.importer.test_phone_files import HEADER, host, run_import
+from tests.importer.phone_host import HEADER, host, run_import
 
 __all__ = ["host"]
 

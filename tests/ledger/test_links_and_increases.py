@@ -7,7 +7,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.residents.increases import DAY_MS, YEAR_MS
 from tests.ledger.harness import RULE, Ledger, get_key
-from tests.ledger.test_resident_histories import RestorableLedger
+from tests.ledger.restorable_ledger import RestorableLedger
 
 
 @pytest.fixture

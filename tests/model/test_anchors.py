@@ -1,19 +1,19 @@
 """Candidates that share an anchor's draws, against independent likelihoods in float64."""
 
-import itertools
-
 import numpy as np
 import pytest
 
 from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
-from tests.model.test_likelihood import (
+from tests.model.kernel_cases import (
     FIXED,
     LOGNORMAL,
     NORMAL,
     REGIMES,
+    compute_exactly,
     create_evaluator,
+    measure_relative_error,
     score_all,
 )
 
@@ -23,10 +23,6 @@ MOVE_ANCHORS = [0] + [1] * 63
 def create_probes(centre, length, count=63):
     steps = np.random.default_rng(0).normal(size=(count, len(centre)))
     return np.vstack([centre, centre + length * steps / np.linalg.norm(steps, axis=1)[:, None]])
-
-
-def measure_relative_error(actual, expected):
-    return np.linalg.norm(actual - expected) / np.linalg.norm(expected)
 
 
 @pytest.mark.parametrize("name", sorted(REGIMES.keys() - {"long", "twelve_random"}))
@@ -68,17 +64,6 @@ def test_probes_of_a_move_keep_their_relative_precision_despite_outliers(length,
     actual = score_all(create_evaluator(problem), candidates, 16, MOVE_ANCHORS).differences[:, 1:]
     for row, expected_row in zip(actual, expected, strict=True):
         assert measure_relative_error(row - row[0], expected_row - expected_row[0]) < 2e-5
-
-
-def compute_exactly(problem, candidates):
-    """Return the oracle's values for candidates whose standard deviations are all 0."""
-    origin = np.zeros((1, problem.random_count))
-    return np.array(
-        [
-            [problem.evaluate_points(candidate, origin, start, stop)[0] for candidate in candidates]
-            for start, stop in itertools.pairwise(problem.offsets)
-        ]
-    )
 
 
 def test_distant_candidates_without_standard_deviations_are_exact():

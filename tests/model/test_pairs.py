@@ -6,8 +6,15 @@ import pytest
 from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.likelihood.kernel.probes import build_probes
 from choiceledger.model.data.design import build_terms
-from tests.model.test_anchors import compute_exactly, measure_relative_error
-from tests.model.test_likelihood import FIXED, LOGNORMAL, NORMAL, create_evaluator, score_all
+from tests.model.kernel_cases import (
+    FIXED,
+    LOGNORMAL,
+    NORMAL,
+    compute_exactly,
+    create_evaluator,
+    measure_relative_error,
+    score_all,
+)
 
 AXIS_COUNT = 9
 LEFT, RIGHT = np.tril_indices(AXIS_COUNT)

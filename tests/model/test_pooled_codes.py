@@ -6,19 +6,11 @@ import numpy as np
 import pytest
 import tomli_w
 
-from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from tests.model.test_pooled_cases import create_trips, draw_choices, format_model
+from tests.model.pooled_cases import create_trips, draw_choices, fit_within_passes, format_model
 
 NEST = '[parameters.theta]\n[nests.n]\nparameter = "theta"\nalternatives = ["transit", "walk"]'
-
-
-def fit_within_passes(model, diaries, max_pass_count):
-    def check_pass_count(description, *_):
-        assert not description.startswith(f"Pass {max_pass_count + 1} ")
-
-    return fit_pooled(model, diaries, thread_count=1, report_progress=check_pass_count)
 
 
 def generate_coded_diaries(transit_deviation=0.0):

@@ -3,7 +3,7 @@
 import pytest
 
 from benchmarks.cases.oracle import Problem, Taste
-from tests.model.test_pooled_codes import fit_within_passes
+from tests.model.pooled_cases import fit_within_passes
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="each profile takes many passes of 4,096 draws")

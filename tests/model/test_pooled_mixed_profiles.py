@@ -9,7 +9,7 @@ from scipy.optimize import minimize_scalar
 
 from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.estimation.pooled import fit_pooled
-from tests.model.test_pooled_cases import (
+from tests.model.pooled_cases import (
     assert_recovered,
     create_trips,
     draw_choices,

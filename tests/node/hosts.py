@@ -109,3 +109,12 @@ class Host:
 
     def read_column(self, name: str) -> list[ExportedValue]:
         return [trip[name] for trips in self.read_trips().values() for trip in trips]
+
+
+PHONE_MAPPING = """
+    keep = ["date", "time", "licence", "note"]
+    locations = {origin = ["x0", "y0"], destination = ["x1", "y1"]}
+    modes = {drive = "car", transit = "bus"}
+    zones = "zones.geojson"
+    skims = "skims.toml"
+"""

@@ -26,7 +26,7 @@ from choiceledger.node.scoring.capacity import (
 from choiceledger.node.store.residents import ResidentRow
 from choiceledger.transport.identity import Role
 from tests.node.hosts import MERGE, Host
-from tests.node.test_shards import JOB, create_task
+from tests.node.scoring_cases import JOB, create_task
 
 
 class NodeStartedError(Exception):

@@ -24,8 +24,7 @@ from choiceledger.tasks.elasticities.record import ElasticityTask
 from choiceledger.tasks.predict.record import PredictionTask
 from choiceledger.tasks.resident_vectors import create_vector_source, warm_up
 from choiceledger.tasks.screen.record import ScreeningTask
-from tests.node.test_padding import create_diaries, create_plan
-from tests.node.test_side_channels import count_trips
+from tests.node.scoring_cases import count_trips, create_diaries, create_plan
 from tests.tasks.support import create_fit
 
 # The documented 384 MiB, less an idle node's.

@@ -9,7 +9,7 @@ from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.base import fixed_costs
 from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.data.diaries import Diaries
-from choiceledger.node.scoring import cancellation, padding
+from choiceledger.node.scoring import padding
 from choiceledger.node.scoring.capacity import (
     MAX_DIARY_TRIP_COUNT,
     MINIMUM_TRIP_CAPACITY,
@@ -21,55 +21,9 @@ from choiceledger.node.scoring.capacity import (
 from choiceledger.node.scoring.padding import PaddedSource
 from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.clipping import sum_clipped_vectors
-from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan
-
-SECONDS_PER_TRIP = 2.0**-20
-
-
-class Clock:
-    def __init__(self):
-        self.cpu_seconds = self.wall_seconds = 0.0
-        self.slowdown = 1
-        self._timer = None
-
-    def set_timer(self, wall_seconds, callback):
-        self._timer = wall_seconds, callback
-
-    def thread_time(self):
-        return self.cpu_seconds
-
-    def monotonic(self):
-        return self.wall_seconds
-
-    def sleep(self, seconds):
-        stop_seconds = self.wall_seconds + seconds
-        if self._timer and self._timer[0] <= stop_seconds:
-            (self.wall_seconds, callback), self._timer = self._timer, None
-            callback()
-        self.wall_seconds = stop_seconds
-
-    def compute(self, seconds):
-        self.cpu_seconds += seconds
-        self.sleep(self.slowdown * seconds)
-
-
-@pytest.fixture
-def clock(monkeypatch):
-    monkeypatch.setattr(padding, "time", clock := Clock())
-    monkeypatch.setattr(fixed_costs, "time", clock)
-    monkeypatch.setattr(cancellation, "time", clock)
-    monkeypatch.setattr(padding, "_consume_cpu", lambda: clock.compute(SECONDS_PER_TRIP))
-    return clock
-
-
-def create_plan(word_count):
-    return QueryPlan(b"", 1, (), 0.0, b"", word_count, 1e6, 1)
-
-
-def create_diaries(trip_counts, first_value=1.0):
-    values = np.ones(sum(trip_counts))
-    values[0] = first_value
-    return Diaries(np.cumulative_sum(trip_counts, include_initial=True), {"x": values})
+from choiceledger.queries.records import MAX_WORD_COUNT
+from tests.node.scoring_cases import SECONDS_PER_TRIP, create_diaries, create_plan
+from tests.node.scoring_cases import clock as clock
 
 
 def time_query(clock, diaries, rows, trip_capacity):

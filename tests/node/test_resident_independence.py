@@ -10,7 +10,7 @@ from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.importer.errors import InputError
 from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.expressions import parse_data_expression
-from tests.node.hosts import EXAMPLES, MERGE, Host, define_columns
+from tests.node.hosts import EXAMPLES, MERGE, PHONE_MAPPING, Host, define_columns
 
 HEADER = "resident_id,choice,date,time,licence,note,departure_time,x0,y0,x1,y1"
 OTHER_IDS = ("r002", "r003")
@@ -20,13 +20,6 @@ MAPPING = """
     merge = true
     missing.note = [-9]
     units.time = 0.5
-"""
-PHONE_MAPPING = """
-    keep = ["date", "time", "licence", "note"]
-    locations = {origin = ["x0", "y0"], destination = ["x1", "y1"]}
-    modes = {drive = "car", transit = "bus"}
-    zones = "zones.geojson"
-    skims = "skims.toml"
 """
 PLAIN_MAPPING = 'ignore = ["departure_time", "x0", "y0", "x1", "y1"]\nmodes = {bus = [], car = []}'
 COLUMNS = """

@@ -6,35 +6,19 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from types import SimpleNamespace
 
 import numpy as np
 import psutil
 import pytest
 
-from choiceledger.estimation.task import FitTask
-from choiceledger.ledger import entries
-from choiceledger.model.data.diaries import Diaries
 from choiceledger.node.scoring import shards
-from choiceledger.node.scoring.scorer import JobSummers, ScoringTask
+from choiceledger.node.scoring.scorer import JobSummers
 from choiceledger.node.scoring.shards import ShardExitedError, ShardPool
 from choiceledger.node.store.store_file import StoreChangedError
-from choiceledger.queries.records import QueryPlan
 from choiceledger.simulation.local.processes import get_state
-from choiceledger.tasks.registry import encode_task
 from choiceledger.transport.files import lock_directory
 from tests.cluster.harness import wait_until
-
-DIARIES = Diaries(np.arange(11) ** 2, {"x": np.arange(100.0) ** 2})
-JOB = entries.JobSubmitted(
-    "job", "r", "i", "", "p", encode_task(FitTask("")), ("b",), ("x",), 1, 1e-7, 1, 0, 0
-)
-
-
-def create_task(rows, import_counter=1, job_id="job"):
-    entry = entries.QueryOpened(job_id, 1, QueryPlan(bytes(4), 1, (), 0, b"", 1, 1, 1), 1, 0, 0)
-    store = SimpleNamespace(import_counter=import_counter, diaries=DIARIES)
-    return ScoringTask(entry, entries.encode_entry(JOB), store, np.array(rows, np.int64))
+from tests.node.scoring_cases import create_task
 
 
 def create_accumulator(_job, diaries):

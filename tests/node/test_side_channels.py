@@ -32,17 +32,19 @@ from choiceledger.node.scoring.padding import PaddedSource, PaddingContext, run_
 from choiceledger.node.scoring.scorer import JobSummers
 from choiceledger.simulation.synthetic.populations import generate_node
 from choiceledger.tasks.resident_vectors import create_vector_source
-from tests.node.test_padding import SECONDS_PER_TRIP, create_diaries, create_plan
-from tests.node.test_padding import clock as clock
-from tests.node.test_shards import JOB, create_task
+from tests.node.scoring_cases import (
+    JOB,
+    SECONDS_PER_TRIP,
+    count_trips,
+    create_diaries,
+    create_plan,
+    create_task,
+)
+from tests.node.scoring_cases import clock as clock
 
 SHORT_DIARIES, LONG_DIARIES = [100] * 100 + [1], [100] * 100 + [7000]
 # Leaves 225 MiB for the needs of jobs, of which 80 are kept for queries.
 LIMIT_BYTES = 370 * 2**20
-
-
-def count_trips(diaries, rows):
-    return np.diff(diaries.offsets)[rows].sum()
 
 
 def list_outcomes(trip_counts, is_in_query):

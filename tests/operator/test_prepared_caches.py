@@ -2,7 +2,6 @@
 
 import pytest
 
-from benchmarks.cluster.ledger_history import LedgerHistory
 from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.operator.storage.backup import back_up_ledger, restore_ledger
@@ -12,21 +11,7 @@ from choiceledger.operator.storage.prepared_caches import (
     adopt_prepared_caches,
     prepare_caches,
 )
-from choiceledger.simulation.cluster import Workload, allocate_addresses, create_cluster
-
-
-def create_history(directory):
-    members, _ = allocate_addresses(1, 0)
-    cluster = create_cluster(directory, Workload("", 0), members, [], [])
-    history = LedgerHistory(cluster, "operator-0")
-    for index in range(5):
-        history.add_node(f"node-{index}")
-    history.add_job("first", 1.0, (1, 1))
-    return history, cluster.get_data_directory("operator-0")
-
-
-def ignore_progress(applied_index, commit_index):
-    pass
+from tests.operator.histories import create_history, ignore_progress
 
 
 def test_prepared_state_is_that_of_the_log_and_a_second_run_continues(tmp_path):

@@ -6,7 +6,7 @@ import pytest
 
 from choiceledger.operator.storage.backup import back_up_ledger, restore_ledger
 from choiceledger.operator.storage.prepared_caches import prepare_caches
-from tests.operator.test_prepared_caches import create_history, ignore_progress
+from tests.operator.histories import create_history, ignore_progress
 
 OWNER_ID = 12345
 

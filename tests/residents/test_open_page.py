@@ -11,15 +11,16 @@ from playwright.sync_api import expect
 from tests.cluster.harness import wait_until
 from tests.residents.page_actions import (
     RECORD_TEXTS_SCRIPT,
+    TIME_ZONE,
     click_buttons,
     expect_status,
     get_button,
+    grant_unchecked,
     open_page,
     save_choices,
     withdraw_consent,
 )
 from tests.residents.public_site import PublicSite
-from tests.residents.test_resident_page import TIME_ZONE, grant_unchecked
 
 # A request whose route matches stays unanswered until the test calls window.failRequests().
 HOLD_REQUESTS_SCRIPT = """(pattern) => {

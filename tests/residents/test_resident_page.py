@@ -1,26 +1,26 @@
 """The resident's page at phone size, against real operators and with certificate checks."""
 
-import contextlib
 import datetime
 import itertools
 import re
 import tomllib
-import zoneinfo
 
 import msgspec
 import pytest
 from playwright.sync_api import expect
 
-from choiceledger.api.receipts import verify_receipt
 from choiceledger.client.links import replace_link
-from choiceledger.transport.credentials import Credentials
 from tests.cluster.harness import wait_until
 from tests.cluster.population import write_small_population
 from tests.residents.page_actions import (
+    REFUSE_SCRIPT,
+    TIME_ZONE,
     assert_no_horizontal_scroll,
     click_buttons,
+    download_statement,
     expect_status,
     get_button,
+    grant_unchecked,
     open_page,
     save_choices,
     withdraw_consent,
@@ -28,7 +28,6 @@ from tests.residents.page_actions import (
 from tests.residents.public_site import PublicSite
 from tests.residents.support import EXAMPLE_FORM_PATH, MARKUP, OPERATOR_NAMES, pause_processes
 
-TIME_ZONE = zoneinfo.ZoneInfo("America/New_York")
 # Every operator receives the grant, and the page receives no operator's reply.
 LOSE_REPLIES_SCRIPT = """() => {
   const realFetch = (window.realFetch = window.fetch);
@@ -45,9 +44,6 @@ DROP_FIRST_CONNECTIONS_SCRIPT = """() => {
     droppedUrls.add(url);
     throw new TypeError("the connection was closed");
   };
-}"""
-REFUSE_SCRIPT = """() => {
-  window.fetch = async () => Response.json({ error: { code: "refused" } }, { status: 503 });
 }"""
 
 _resident_ids = (f"r{index}" for index in itertools.count(4, 4))  # All are on node-0.
@@ -77,28 +73,6 @@ def resident(site):
     client = site.cluster.connect_resident(resident_id)
     client.link = site.format_link(resident_id)
     return client
-
-
-def grant_unchecked(resident, **changes):
-    """Save a rule as release 0.1 allowed."""
-    record = resident.get_record()
-    resident.grant_consent(msgspec.structs.replace(record.rule, **changes), record.version)
-
-
-def download_statement(site, page, button_name):
-    """Playwright has no event for Firefox's download of a blob, so this waits for the file."""
-    directory = page.context.browser.download_directory
-
-    def read_files():
-        with contextlib.suppress(FileNotFoundError):  # A browser renames a finished download.
-            return {text for p in directory.iterdir() if (text := p.read_bytes()).endswith(b"}")}
-        return set()
-
-    previous_contents = read_files()
-    click_buttons(page, button_name)
-    [content] = wait_until(lambda: read_files() - previous_contents)
-    credentials = Credentials.load(site.cluster.layout.get_credentials_directory("auditor"))
-    return verify_receipt(content, credentials.authority_der)[1]
 
 
 def test_overview_shows_shares_and_contacts_and_keeps_markup_as_text(site, page, resident):

@@ -7,8 +7,8 @@ import sys
 import pytest
 from playwright.sync_api import expect
 
+from tests.cluster.actions import replace_node
 from tests.cluster.harness import wait_until
-from tests.cluster.test_node_faults import replace_node
 from tests.residents.page_actions import (
     RECORD_TEXTS_SCRIPT,
     assert_no_horizontal_scroll,

@@ -7,13 +7,14 @@ from playwright.sync_api import expect
 
 from tests.cluster.harness import run_command
 from tests.residents.page_actions import (
+    REFUSE_SCRIPT,
     assert_no_horizontal_scroll,
     click_buttons,
+    download_statement,
     get_button,
     open_page,
 )
 from tests.residents.public_site import PublicSite
-from tests.residents.test_resident_page import REFUSE_SCRIPT, download_statement
 
 NAMES = [f"Survey {index}" for index in reversed(range(12))]
 ADD_LATE_QUERIES_SCRIPT = """() => {

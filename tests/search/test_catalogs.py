@@ -11,16 +11,8 @@ from choiceledger.model.specification import parse_model
 from choiceledger.tasks.search.catalog import expand_files
 from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.unions import find_embedding
+from tests.search.catalogs import MODEL_TEXT, NEST_OPTION, OPTIONAL_TEXT
 from tests.search.panels import UTILITIES, create_catalog, generate_trips
-
-MODEL_TEXT = Survey(generate_trips(50), UTILITIES).format_model()
-OPTIONAL_TEXT = MODEL_TEXT.replace("b_rain = {}", "b_rain = { optional = true }")
-NEST_OPTION = """
-[options.nest]
-none = {}
-motor.parameters.theta = {}
-motor.nests.motor = { parameter = "theta", alternatives = ["drive", "bus"] }
-"""
 
 
 def resolve_text(text):

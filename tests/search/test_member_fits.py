@@ -12,8 +12,8 @@ from choiceledger.model.specification import parse_model
 from choiceledger.tasks.registry import create_planner
 from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.results import decode_results
+from tests.search.catalogs import MODEL_TEXT, NEST_OPTION, OPTIONAL_TEXT
 from tests.search.panels import OPTIONS, create_catalog, generate_trips, run_search
-from tests.search.test_catalogs import MODEL_TEXT, NEST_OPTION, OPTIONAL_TEXT
 
 
 def fit_oracles(catalog, members):

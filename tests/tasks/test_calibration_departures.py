@@ -6,7 +6,7 @@ from scipy import special
 
 from choiceledger.queries.records import FittedModel
 from choiceledger.tasks.calibrate.record import CalibrationTask
-from tests.estimation.test_population_changes import run_with_departure
+from tests.estimation.departures import run_with_departure
 from tests.tasks.support import run_seeds
 from tests.tasks.travel import MODES, TRUE_VALUES, Travel, format_model
 

@@ -7,7 +7,7 @@ import pytest
 
 from choiceledger.tasks.tabulate.record import TabulationTask
 from choiceledger.tasks.tabulate.table_syntax import parse_table
-from tests.estimation.test_population_changes import run_with_departure
+from tests.estimation.departures import run_with_departure
 from tests.tasks.support import create_diaries, index_rows
 
 RESIDENT_COUNT, TRIP_COUNT = 6000, 4

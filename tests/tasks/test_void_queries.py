@@ -7,8 +7,8 @@ import pytest
 
 from benchmarks.accuracy import harness
 from choiceledger.tasks.registry import create_planner
+from tests.tasks.kinds import KINDS, create_task
 from tests.tasks.support import create_diaries
-from tests.tasks.test_privacy import KINDS, create_task
 
 # The ledger absorbs no more of the remaining budget. Otherwise `job continue` restores the budget.
 MAX_ABSORBED_SHARE = 0.95

@@ -14,7 +14,7 @@ from choiceledger.transport import listener
 from choiceledger.transport.identity import Role
 from choiceledger.transport.source_history import SourceHistory
 from tests.cluster.handshake_flood import create_client_hello
-from tests.transport.test_links import wait_until, with_network
+from tests.transport.network import wait_until, with_network
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
 
