@@ -41,7 +41,7 @@ def measure_pairs(
     name = "pair_products" if lengths else "pair_gains"
     block = Block(name, pairs.shape[1], norm, share, _LAYER_COUNT, is_weighted=True)
     statistic = FitStatistic((block,), pair_lengths=lengths)
-    releases, _ = yield from session.run_query(statistic, _fill_candidates(pairs))
+    releases, _ = yield from session.run_query(statistic, fill_pair_candidates(pairs))
     mean = estimate_mean(releases[name])
     return mean.values, math.sqrt(mean.variance)
 
@@ -62,11 +62,11 @@ def measure_log_gains(
         share = min(max(share, session.precision.min_round_fraction / 4), TUNING.scale_fraction / 2)
     block = Block("pair_log_gains", len(lengths), norm, share)
     statistic = FitStatistic((block,), log_gain_range=log_range, pair_lengths=(*lengths.tolist(),))
-    releases, _ = yield from session.run_query(statistic, _fill_candidates(candidates))
+    releases, _ = yield from session.run_query(statistic, fill_pair_candidates(candidates))
     return releases[block.name].sum_layers()
 
 
-def _fill_candidates(pairs: FloatArray) -> FloatArray:
+def fill_pair_candidates(pairs: FloatArray) -> FloatArray:
     """Return the 63 candidates after the incumbent: PAIR_COUNT first ones, and then second ones.
 
     Pairs repeat in turn, and a node averages each pair's copies. The copies are dithered within

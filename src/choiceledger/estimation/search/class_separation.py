@@ -21,6 +21,7 @@ from choiceledger.estimation.measurement.matrices import estimate_matrix
 from choiceledger.estimation.measurement.measurements import measure_move
 from choiceledger.estimation.measurement.statistics import FitStatistic
 from choiceledger.estimation.measurement.tails import estimate_mean
+from choiceledger.estimation.nonlinear.comparisons import fill_pair_candidates
 from choiceledger.estimation.search.optimizer import SearchResult
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession, Procedure
@@ -176,7 +177,8 @@ def measure_class_gain(
     block = Block(
         "pair_gains", 1, norm, min(fraction, _MAX_GAIN_FRACTION), _LAYER_COUNT, is_weighted=True
     )
-    candidates = map(session.round_parameters, [mixture.merge_classes(point, shares, pair), point])
+    points = map(session.round_parameters, [mixture.merge_classes(point, shares, pair), point])
+    candidates = fill_pair_candidates(np.array([[item] for item in points]))
     releases, _ = yield from session.run_query(FitStatistic((block,)), candidates)
     mean = estimate_mean(releases[block.name])
     names = " and ".join(mixture.classes.class_names[index] for index in pair)
