@@ -11,6 +11,7 @@ from benchmarks.accuracy.activitysim_export import create_case, create_result
 from choiceledger import predict_on
 from choiceledger.client.errors import JobError
 from choiceledger.client.reporting.output_files import OutputError
+from choiceledger.dictionary.files import create_dictionary
 from choiceledger.importer.plain_tables import read_parameter_table
 from tests.client import documents
 
@@ -35,6 +36,59 @@ def test_specification_of_32_alternatives_gives_the_probabilities(tmp_path):
     actual = softmax(compute_utilities(tmp_path, trips), axis=1)
     np.testing.assert_allclose(actual, expected, atol=1e-7)
     assert read_parameter_table(tmp_path / "modes_covariance.csv")["power"]["power"] == 1e-4
+
+
+LABELLED_COLUMNS = {
+    "purpose": {"labels": ["Work", "Shop #1"]},
+    "cars": {"labels": ["0", "1", "3+"]},
+    "size": {"labels": ["1", "2", "5"]},
+    "licence": {"labels": ["Yes", "No"]},
+    "rain": {"type": "indicator"},
+    "area": {"type": "text"},
+    "zone": {},
+}
+CHOOSERS = pd.DataFrame(
+    {
+        "purpose": ["Work", "Shop #1", "Work"],
+        "cars": ["0", "1", "3+"],
+        "size": [1, 2, 5],
+        "licence": ["Yes", "No", "No"],
+        "rain": [True, False, True],
+        "area": ["North", "south", "7"],
+        "zone": [-1, 7, 8],
+    }
+)
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+@pytest.mark.parametrize(
+    ("term", "expected"),
+    [
+        ("purpose == 'work'", [1, 0, 1]),
+        ("purpose not in ('SHOP #1')", [1, 0, 1]),
+        ("cars == '1'", [0, 1, 0]),
+        ("cars != 0", [0, 1, 1]),
+        ("cars in (0, '3+')", [1, 0, 1]),
+        ("size == '2'", [0, 1, 0]),
+        ("size * (size > 1)", [0, 2, 5]),
+        ("licence", [1, 0, 0]),
+        ("licence == 'true'", [1, 0, 0]),
+        ("rain == 'yes'", [1, 0, 1]),
+        ("area in ('north', 7)", [1, 0, 1]),
+        ("zone in (-1, 8)", [1, 0, 1]),
+    ],
+)
+def test_labels_match_in_every_spelling_that_a_model_accepts(
+    tmp_path, term, expected, is_categorical
+):
+    text = f"""choice = "choice"
+        parameters.b = {{}}
+        alternatives = {{ drive.utility = "b * ({term})", bus.utility = "0" }}"""
+    dictionary = create_dictionary({"modes": {"drive": {}, "bus": {}}, "columns": LABELLED_COLUMNS})
+    create_result(text, dictionary, {"b": 1.0}).export_activitysim(tmp_path / "modes.csv")
+    names = ["purpose", "cars", "size", "licence", "area"] * is_categorical
+    choosers = CHOOSERS.astype(dict.fromkeys(names, "category"))
+    assert compute_utilities(tmp_path, choosers)[:, 0].tolist() == expected
 
 
 def test_settings_name_the_files_and_hold_the_nests(tmp_path):

@@ -15,7 +15,10 @@ from functools import reduce
 from choiceledger.base.names import compute_name_key
 from choiceledger.client.errors import JobError
 from choiceledger.client.reporting.activitysim import ANNOTATION_SUFFIX, NEST_SUFFIX
+from choiceledger.dictionary.constraints import compute_label_key
+from choiceledger.dictionary.naming import format_label
 from choiceledger.dictionary.records import ColumnDefinition
+from choiceledger.model.data.diaries import BOOLEAN_LABELS
 from choiceledger.model.expressions import (
     Column,
     Expression,
@@ -23,9 +26,10 @@ from choiceledger.model.expressions import (
     Number,
     Operation,
     Reference,
+    match_number_comparison,
     match_service_test,
 )
-from choiceledger.model.structure import Model, normalize_label
+from choiceledger.model.structure import Model
 
 # The tour purposes of ActivitySim's example.
 DEFAULT_SEGMENTS = (
@@ -124,11 +128,12 @@ class _ExpressionWriter:
             case Reference(name):
                 return f"({self.values[name]!r})" if name in self.values else f"df[{name!r}]"
             case Column(name):
-                return f"(1.0 * {self._format_column(name)})"
+                return self._format_number(name)
             case LabelMatch(name, label):
-                number = normalize_label(label)
-                literal = _quote(label) if isinstance(number, str) else repr(number)
-                return f"(1.0 * ({self._format_column(name)} == {literal}))"
+                return self._format_match(name, label)
+            case Operation(operator) if comparison := match_number_comparison(expression):
+                text = self._format_match(comparison[0], repr(comparison[1]))
+                return text if operator == "equal" else f"(1.0 - {text})"
         if tested_name := match_service_test(expression):
             column = self.columns.get(compute_name_key(tested_name))
             codes = column.unavailable_values if column else ()
@@ -151,6 +156,28 @@ class _ExpressionWriter:
         if len(texts) == 1:
             return f"np.{operator}({texts[0]})"
         return reduce(lambda left, right: f"np.{operator}({left}, {right})", texts)
+
+    def _format_number(self, name: str) -> str:
+        """A category whose labels spell numbers or Booleans counts as those numbers."""
+        column = self.columns.get(compute_name_key(name))
+        keys = dict.fromkeys(map(compute_label_key, column.labels if column else ()))
+        terms = [
+            f"{x!r} * {self._format_match(name, repr(x))}" for x in keys if isinstance(x, float)
+        ]
+        return f"({' + '.join(terms) or f'1.0 * {self._format_column(name)}'})"
+
+    def _format_match(self, name: str, label: str) -> str:
+        """Match every spelling that a model does, whether the choosers hold numbers or text."""
+        column, key = self.columns.get(compute_name_key(name)), compute_label_key(label)
+        values = self._format_column(name)
+        tests = [f"({values} == {key!r})"] * isinstance(key, float)
+        if not (column and column.type == "number"):
+            spellings = label, *BOOLEAN_LABELS, *(column.labels if column else ())
+            texts = {x.strip().casefold() for x in spellings if compute_label_key(x) == key}
+            texts |= {format_label(key)} if isinstance(key, float) else set()
+            literals = ", ".join(map(_quote, sorted(texts)))
+            tests.append(f"{values}.astype('str').str.strip().str.casefold().isin([{literals}])")
+        return f"(1.0 * ({' | '.join(tests)}))"
 
     def _format_column(self, name: str) -> str:
         column = self.columns.get(compute_name_key(name))
