@@ -105,6 +105,7 @@ class Consortium:
 
         driver = self.drivers[name] = process._NodeDriver(directory, signer, None, None, 0.01, True)
         link = SimpleNamespace(send=send_frame, close=lambda: None, peer=signer.identity)
+        link.watch_progress = lambda _callback: None
         driver.handle_connect(link)
 
     def stop_node(self, name):

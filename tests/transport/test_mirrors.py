@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from unittest import mock
 
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import maintain_link, serve_links
@@ -119,3 +120,16 @@ async def test_wrong_token_is_refused_and_any_other_frame_replaces_the_link(netw
     twin.links[1].send(b"twin")
     await wait_until(lambda: pair.relay.frames == [b"before", b"twin"])
     assert pair.relay.disconnected == pair.relay.links[:1]
+
+
+@with_network
+async def test_long_frame_is_not_copied_and_shows_progress_before_it_is_complete(network):
+    pair, frame_counts = await MirroredPair().start(network), []
+    pair.node.links[-1].watch_progress(lambda: frame_counts.append(len(pair.node.frames)))
+    mirror = pair.relay.links[-1].mirror
+    with mock.patch.object(mirror, "send", wraps=mirror.send) as send_copy:
+        await pair.exchange_frames([bytes(2**18), b"short"])
+        await wait_until(lambda: send_copy.called)
+        await asyncio.sleep(1.1)  # The long frame's copy would be due by then.
+    assert [len(call.args[0]) < 100 for call in send_copy.mock_calls] == [True]
+    assert frame_counts[0] == 1

@@ -150,6 +150,10 @@ class NodeCore:
         self.sync.set_store(store, now_ms)
         self._send_heartbeat_if_changed()
 
+    def record_activity(self) -> None:
+        """Report that part of a long message has arrived, so the relay is not silent."""
+        self._silent_tick_count = self._leaderless_tick_count = 0
+
     def receive(self, message: RelayToNode, now_ms: float) -> bool:
         """Return whether the queries or jobs may have changed. Most messages are keepalives."""
         gap_ms = self._silent_tick_count * TICK_INTERVAL_MS

@@ -190,6 +190,7 @@ class _NodeDriver:
 
     def handle_connect(self, link: Link) -> None:
         self._link = link
+        link.watch_progress(self._core.record_activity)
         self._core.connect_relay(read_monotonic_ms())
 
     def handle_disconnect(self, link: Link) -> None:

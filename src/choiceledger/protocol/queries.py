@@ -25,6 +25,8 @@ from choiceledger.queries.node_weights import WeightCalibration
 
 # A shorter query fits into one TCP segment as it is.
 _MAX_UNPACKED_PAYLOAD_BYTES = 1000
+# Repeats take at most 4% of a 2 Mbit/s link, beyond a short one at each retry.
+_FREE_REPEAT_BYTES, _REPEATED_BYTES_PER_MS = 20_000, 10
 
 
 class LateNotice(WireMessage, frozen=True):
@@ -94,6 +96,12 @@ class QueryBatch(WireMessage, frozen=True):
     allows_late_nodes: bool = True
     omitted_nodes: tuple[str, ...] = ()
     peer_times: tuple[float, int] | None = None
+    is_reminder: bool = False
+
+    def create_reminder(self) -> "QueryBatch":
+        """Return a repeat without the entries, which a relay ignores unless it has the batch."""
+        query = replace(self.query, payload=b"", job_payload=b"")
+        return replace(self, query=query, is_reminder=True)
 
 
 class NodeQuery(WireMessage, frozen=True):
@@ -172,6 +180,11 @@ class PartialSum(WireMessage, frozen=True):
     late_positions: tuple[int, ...] = ()
     represented_count: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 0.0
     work_size: int = 0
+
+
+def compute_repeat_delay_ms(byte_count: int) -> float:
+    """Return the least time between two transfers of byte_count bytes over one link."""
+    return max(byte_count - _FREE_REPEAT_BYTES, 0) / _REPEATED_BYTES_PER_MS
 
 
 def count_residents(bits: bytes | bytearray) -> int:

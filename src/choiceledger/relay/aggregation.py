@@ -14,6 +14,7 @@ from choiceledger.protocol.queries import (
     PartialSum,
     QueryBatch,
     QueryProgress,
+    compute_repeat_delay_ms,
     count_residents,
 )
 from choiceledger.queries.node_weights import MAX_WEIGHT
@@ -39,6 +40,7 @@ class Aggregation:
     Attributes:
         pending: the nodes whose answers can still be added.
         awaited: those of them that are not stragglers.
+        suspended: the awaited nodes that fell silent, and still have their links.
         reported_progress: the latest result of take_progress.
     """
 
@@ -52,6 +54,7 @@ class Aggregation:
         self.batch = batch
         self.deadline_ms = now_ms + batch.timeout_ms
         self.pending: dict[str, _Part] = {}
+        self.suspended: dict[str, _Part] = {}
         self.reported_progress: QueryProgress | None = None
         self._late_positions: tuple[int, ...] = ()
         self._answers: list[tuple[_Part, NodeAnswer]] = []
@@ -60,6 +63,10 @@ class Aggregation:
         self._has_created_sum = False
         self._answer_size = batch.query.word_format.compute_size(batch.masked_word_count)
         committed, packed_candidates = batch.query.split_candidates()
+        # A node that has answered replies to a repeat with its answer.
+        transfer_bytes = len(committed.payload) + len(packed_candidates) + self._answer_size
+        self._repeat_delay_ms = compute_repeat_delay_ms(transfer_bytes)
+        self._repeat_times_ms: dict[str, float] = {}
         offset, checksums = 0, hash_indices([node[1] for node in batch.nodes]).tolist()
         for position, (name, session_index, size) in enumerate(batch.nodes):
             if sessions.get(name) == session_index < batch.query.index:
@@ -87,6 +94,12 @@ class Aggregation:
             and len(answer.masked_words) == self._answer_size
             and not self._is_intact(part, answer)
         )
+
+    def admit_transfer(self, name: str, now_ms: float) -> bool:
+        """Return whether to send name the query now. A long one is repeated seldom."""
+        if is_due := now_ms >= self._repeat_times_ms.get(name, now_ms):
+            self._repeat_times_ms[name] = now_ms + self._repeat_delay_ms
+        return is_due
 
     def admit_repeat(self, name: str) -> bool:
         """Return whether to ask name again after a corrupt answer. A node gets one more try."""
@@ -122,6 +135,19 @@ class Aggregation:
             self.pending.pop(name, None)
             self.awaited.pop(name, None)
         return was_open and not self.awaited
+
+    def suspend_node(self, name: str) -> None:
+        """Call this before drop_nodes for a node that may return."""
+        if name in self.awaited:
+            self.suspended[name] = self.pending[name]
+
+    def resume_node(self, name: str, session_index: int) -> bool:
+        """Await a suspended node again, unless the sum is complete or its session has changed."""
+        part = self.suspended.get(name)
+        if not (part and self.awaited and part.query.session_index == session_index):
+            return False
+        self.pending[name], self.awaited[name] = self.suspended.pop(name), None
+        return True
 
     def release_nodes(self, names: Iterable[str]) -> bool:
         """Like drop_nodes, but an answer of names still counts while others are awaited."""

@@ -119,6 +119,8 @@ class RelayCore:
     def disconnect_node(self, name: str) -> None:
         if name in self._nodes:
             self._set_session(name, 0)
+            for aggregation in self._aggregations.values():
+                aggregation.suspended.pop(name, None)
             self._disconnected_message_ms[name] = self._nodes.pop(name).last_message_ms
             if len(self._disconnected_message_ms) > _MAX_DISCONNECTED_NODE_COUNT:
                 del self._disconnected_message_ms[next(iter(self._disconnected_message_ms))]
@@ -126,6 +128,11 @@ class RelayCore:
     def disconnect_operator(self, name: str) -> None:
         if name == self._leader_name:
             self._follow_leader(None, _NO_VIEW)
+
+    def record_activity(self, name: str) -> None:
+        """Report that part of a long message has arrived, so the node is not silent."""
+        if node := self._nodes.get(name):
+            node.last_message_ms = self._clock.elapsed_ms
 
     def receive_from_node(self, name: str, message: NodeToRelay) -> None:
         node = self._nodes.get(name)
@@ -198,7 +205,7 @@ class RelayCore:
         keepalive_ms = _ACTIVE_KEEPALIVE_INTERVAL_MS if is_active else _KEEPALIVE_INTERVAL_MS
         for name, node in self._nodes.items():
             if node.session_index and elapsed_ms > node.last_message_ms + NODE_TIMEOUT_MS:
-                self._set_session(name, 0)
+                self._set_session(name, 0, is_silent=True)
             if elapsed_ms > node.sent_ms + keepalive_ms:
                 self._send_to_node(name, self._view)
         for aggregation in self._aggregations.values():
@@ -279,7 +286,8 @@ class RelayCore:
 
     def _handle_batch(self, batch: QueryBatch) -> None:
         oldest_open_index = self._oldest_open_indices.get(batch.job_id, 0)
-        if batch.query.index < oldest_open_index:
+        is_known = batch.query.hash in self._aggregations
+        if batch.query.index < oldest_open_index or (batch.is_reminder and not is_known):
             return
         if batch.query.oldest_open_index > oldest_open_index:
             self._oldest_open_indices[batch.job_id] = batch.query.oldest_open_index
@@ -297,9 +305,11 @@ class RelayCore:
         if batch.peer_times:
             aggregation.peer_times.adopt_times(*batch.peer_times)
         for name, part in aggregation.pending.items():
-            if name in busy_names:
-                continue
-            if stragglers.admit_query(name, batch.query.hash, aggregation.deadline_ms, now_ms):
+            if (
+                name not in busy_names
+                and stragglers.admit_query(name, batch.query.hash, aggregation.deadline_ms, now_ms)
+                and aggregation.admit_transfer(name, now_ms)
+            ):
                 self._send_query(name, part.query)
         aggregation.reported_progress = None
         self._release_omitted_nodes(aggregation)
@@ -395,14 +405,19 @@ class RelayCore:
         node_name = "" if is_own_fault else name
         self._send_to_leader(FaultReport(FaultKind.TRANSFER, query_index, node_name))
 
-    def _set_session(self, name: str, session_index: int) -> None:
+    def _set_session(self, name: str, session_index: int, is_silent: bool = False) -> None:
+        """A node that was only silent still has its queries, and resumes those that are open."""
         node = self._nodes[name]
         if node.session_index != session_index:
             node.session_index, self._status_due_ms = session_index, 0
             for stragglers in self._stragglers.values():
                 stragglers.cancel_probe(name)
             for aggregation in self._aggregations.values():
+                if is_silent:
+                    aggregation.suspend_node(name)
                 self._report_if(aggregation.drop_nodes([name]), aggregation)
+                if aggregation.resume_node(name, session_index):
+                    node.answers.answered_ms = self._clock.elapsed_ms  # Its deadline restarts.
 
     def _report_if(self, is_complete: bool, aggregation: Aggregation) -> None:
         if is_complete:

@@ -1,6 +1,7 @@
 """Runs one relay on its directory."""
 
 import contextlib
+import functools
 import logging
 from pathlib import Path
 
@@ -47,6 +48,7 @@ class _RelayDriver:
         else:
             self._node_links.add_link(link)
             self._core.connect_node(link.peer.name)
+            link.watch_progress(functools.partial(self._core.record_activity, link.peer.name))
 
     def handle_disconnect(self, link: Link) -> None:
         if link.peer.role is Role.OPERATOR:

@@ -77,6 +77,9 @@ class Link(Protocol):
     def close(self) -> None:
         """Stop delivering frames, and try briefly to send those already queued."""
 
+    def watch_progress(self, callback: Callable[[], None]) -> None:
+        """Call callback when part of a frame arrives. A long frame delays the peer's heartbeats."""
+
 
 class LinkHandler(Protocol):
     """An exception from a handler closes the link.
@@ -113,6 +116,7 @@ class _TlsLink(asyncio.BufferedProtocol):
         # All links of a server share the receive buffer; only an incomplete frame is copied.
         self._receive_buffer = receive_buffer
         self._incomplete_frame = bytearray()
+        self._report_progress: Callable[[], None] = lambda: None
         self._loop = asyncio.get_running_loop()
         self._is_open = False
         self.closed = asyncio.Event()
@@ -136,6 +140,9 @@ class _TlsLink(asyncio.BufferedProtocol):
             self._transport.close()
             # The TLS shutdown waits for the peer, which may be unresponsive.
             self._loop.call_soon(self._report_disconnect)
+
+    def watch_progress(self, callback: Callable[[], None]) -> None:
+        self._report_progress = callback
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -184,6 +191,8 @@ class _TlsLink(asyncio.BufferedProtocol):
         else:
             if offset or not self._incomplete_frame:
                 self._incomplete_frame = bytearray(data[offset:])
+            if self._incomplete_frame:
+                self._report_progress()
 
     def _deliver_frames(self, data: memoryview) -> int:
         """Deliver the complete frames in data, and return the number of bytes consumed."""

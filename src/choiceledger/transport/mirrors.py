@@ -12,6 +12,7 @@ Caller's obligation: no frame starts with _TOKEN_PREFIX, the byte that MessagePa
 
 import asyncio
 import os
+from collections.abc import Callable
 from typing import NoReturn
 
 from choiceledger.transport.credentials import Credentials
@@ -23,6 +24,8 @@ _INDEX_SIZE = 8
 _MAX_EARLY_FRAME_COUNT = 4096
 # A copy waits until a 2 Mbit/s link has sent the original, so that the two do not compete.
 _SLOW_LINK_BYTES_PER_SECOND = 250_000
+# TCP repairs a loss inside a longer frame while it sends the rest, so a copy would only add load.
+_MAX_COPIED_FRAME_BYTES = 2**15
 
 
 class _MirroredLink:
@@ -38,7 +41,7 @@ class _MirroredLink:
 
     def send(self, frame: bytes) -> None:
         self.primary.send(frame)
-        if self.mirror:
+        if self.mirror and len(frame) <= _MAX_COPIED_FRAME_BYTES:
             copy = self._sent_count.to_bytes(_INDEX_SIZE) + frame
             delay_seconds = len(frame) / _SLOW_LINK_BYTES_PER_SECOND
             asyncio.get_running_loop().call_later(delay_seconds, self.mirror.send, copy)
@@ -48,6 +51,9 @@ class _MirroredLink:
         self.primary.close()
         self._early_frames.clear()
         self.set_mirror(None)
+
+    def watch_progress(self, callback: Callable[[], None]) -> None:
+        self.primary.watch_progress(callback)
 
     def set_mirror(self, mirror: Link | None) -> None:
         if self.mirror:

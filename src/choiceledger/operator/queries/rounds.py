@@ -40,6 +40,7 @@ from choiceledger.protocol.queries import (
     QueryBatch,
     QueryCutoff,
     QueryProgress,
+    compute_repeat_delay_ms,
     count_residents,
 )
 from choiceledger.queries.node_weights import WeightCalibration
@@ -117,9 +118,11 @@ class SumCollection:
         )
         checksum = committed.compute_checksum(NodeQuery(committed, 0, b"").decode_entry())
         committed = replace(committed, checksum=checksum)
+        self._repeat_delay_ms = compute_repeat_delay_ms(len(committed.payload + job_entry.payload))
+        self._repeat_times_ms: dict[str, float] = {}
         self._unanswered: dict[str, QueryBatch] = {}
         for relay_name, assignment in self._assignments.items():
-            self._unanswered[relay_name] = batch = QueryBatch(
+            self._unanswered[relay_name] = QueryBatch(
                 committed,
                 job.job_id,
                 word_count,
@@ -129,7 +132,7 @@ class SumCollection:
                 allows_late_nodes=query.entry.quorum_percent < 100,
                 omitted_nodes=tuple(sorted(omitted_names)),
             )
-            send(relay_name, batch)
+            self._send_batch(relay_name)
         counts = {
             name: count_residents(each.eligibility) for name, each in self._unanswered.items()
         }
@@ -182,14 +185,14 @@ class SumCollection:
                 self._drop_relay(relay_name)
         if now_ms >= self._retry_ms:
             self._retry_ms, self._sent_cutoffs = now_ms + _BATCH_RETRY_INTERVAL_MS, {}
-            for relay_name, batch in self._unanswered.items():
-                self._send(relay_name, batch)
+            for relay_name in self._unanswered:
+                self._send_batch(relay_name)
 
     def omit_nodes(self, names: frozenset[str]) -> None:
         """Tell the relays of a change in the overdue nodes that the job can spare."""
         for relay_name, batch in self._unanswered.items():
             self._unanswered[relay_name] = replace(batch, omitted_nodes=tuple(sorted(names)))
-            self._send(relay_name, self._unanswered[relay_name])
+            self._send_batch(relay_name)
 
     def is_waiting_for(self, names: frozenset[str]) -> bool:
         """Return whether a relay with one of the nodes in names has yet to answer."""
@@ -215,7 +218,7 @@ class SumCollection:
                 self._drop_relay(relay_name)
             else:
                 self._repeated_names.add(relay_name)
-                self._send(relay_name, self._unanswered[relay_name])
+                self._send_batch(relay_name)
         elif isinstance(reply, PartialSum):
             self._add_partial_sum(relay_name, reply)
             self._share_peer_times(reply.work_size)
@@ -236,6 +239,15 @@ class SumCollection:
                 return relay_name
         return ""
 
+    def _send_batch(self, relay_name: str) -> None:
+        """Most repeats of a long batch are only reminders."""
+        batch, now_ms = self._unanswered[relay_name], self._ledger.now_ms
+        if now_ms < self._repeat_times_ms.get(relay_name, now_ms):
+            batch = batch.create_reminder()
+        else:
+            self._repeat_times_ms[relay_name] = now_ms + self._repeat_delay_ms
+        self._send(relay_name, batch)
+
     def _share_peer_times(self, work_size: int) -> None:
         """A relay with few nodes needs the others' times for its deadlines."""
         self._max_work_size = max(self._max_work_size, work_size)
@@ -245,7 +257,7 @@ class SumCollection:
                 self._unanswered[relay_name] = replace(batch, peer_times=times)
                 # Any other relay can wait for the next retry.
                 if not batch.peer_times and len(batch.nodes) < 2 * len(batch.omitted_nodes):
-                    self._send(relay_name, self._unanswered[relay_name])
+                    self._send_batch(relay_name)
 
     def _drop_relay(self, relay_name: str) -> None:
         batch = self._unanswered.pop(relay_name)

@@ -26,7 +26,7 @@ from choiceledger.privacy.masks import list_key_holders
 from choiceledger.privacy.word_packing import extend_signs
 
 _SHARE_RETRY_INTERVAL_MS = 250
-_SESSIONS_UNMASKED_PER_MS = 20
+_SESSIONS_UNMASKED_PER_MS, _WORDS_UNMASKED_PER_MS = 20, 200_000
 # 5 minutes without any holder of a key. Ticks do not count a pause of this operator.
 _SHARE_TIMEOUT_TICK_COUNT = 15_000
 _MAX_RECOMPUTATION_COUNT = 2
@@ -129,7 +129,9 @@ class ShareCollection:
                 return
             self._request_awaited_shares()
         # A retry triples every holder's work, so it waits for the time that the work may take.
-        work_ms = len(self._query.sessions) / _SESSIONS_UNMASKED_PER_MS
+        work_ms = len(self._query.sessions) * (
+            1 / _SESSIONS_UNMASKED_PER_MS + self._word_count / _WORDS_UNMASKED_PER_MS
+        )
         self._retry_ms = now_ms + _SHARE_RETRY_INTERVAL_MS + work_ms
 
     def add_shares(self, sender_name: str, reply: ShareReply) -> None:

@@ -1,0 +1,72 @@
+"""Queries that take minutes, or seconds on a slow link."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.jobs.records import JobState
+from choiceledger.protocol.queries import NodeQuery, QueryBatch
+from choiceledger.queries.records import QueryPlan
+from choiceledger.relay.core import NODE_TIMEOUT_MS
+from tests.deterministic.test_gray_failures import LARGE_NODE_NAME, LoadedSystem
+from tests.relay.test_relay import ANSWER_B, BATCH, SESSIONS, SUM_OF_BOTH, Relay
+
+
+def test_node_that_sends_a_long_answer_is_not_silent():
+    relay = Relay()
+    for _ in range(2 * NODE_TIMEOUT_MS // 100):
+        relay.advance_time(100, ["a"])
+        relay.core.record_activity("b")
+    relay.core.receive_from_node("b", ANSWER_B)
+    assert relay.sums == [SUM_OF_BOTH]
+
+
+def test_long_query_is_repeated_at_a_small_fraction_of_a_slow_link():
+    candidates = np.random.default_rng(0).random((640, 100), np.float32).tobytes()
+    plan = QueryPlan(candidates, 100, (), 0.0, b"", 1, 1.0, 1)
+    payload = entries.encode_entry(entries.QueryOpened("job", 1, plan, 1, 0, 0))
+    query = replace(BATCH.query, index=11, hash=b"long", payload=payload)
+    relay, batch = Relay(), replace(BATCH, query=query, timeout_ms=600_000)
+    relay.to_nodes.clear()
+    relay.core.receive_from_operator("leader", batch.create_reminder())
+    assert not relay.to_nodes
+    relay.core.receive_from_operator("leader", batch)
+    for _ in range(30):
+        relay.advance_time(2000, SESSIONS)
+        relay.core.receive_from_operator("leader", batch.create_reminder())
+    first, *repeats = (x for name, x in relay.to_nodes if name == "b" and isinstance(x, NodeQuery))
+    assert first.decode_entry().plan == plan and set(repeats) == {first}
+    assert len(repeats) * len(first.packed_candidates) < 0.05 * 60 * 250_000
+
+
+def test_leader_repeats_a_long_batch_seldom_and_replaces_a_lost_one(monkeypatch):
+    monkeypatch.setattr("choiceledger.protocol.queries._FREE_REPEAT_BYTES", -100_000)
+    loaded, batches = LoadedSystem(), []
+    relay = loaded.system.nodes[0].relay
+
+    def drop_first_batch(_sender, recipient, message):
+        is_batch = recipient == relay.name and isinstance(message, QueryBatch)
+        batches.extend([message] * is_batch)
+        return not (is_batch and len(batches) == 1)
+
+    loaded.system.filter_message = drop_first_batch
+    assert loaded.time_job(step_count=1)[1].steps[0].node_count == 6
+    assert [each.is_reminder for each in batches] == [False, *[True] * (len(batches) - 2), False]
+    assert len(batches) >= 5
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_node_that_is_paused_during_a_long_query_returns_to_it(is_restarted):
+    """The job cannot spare the node. Only a restart loses its computation."""
+    loaded = LoadedSystem()
+    system, loaded.default_ms = loaded.system, 20_000
+    [node] = (each for each in system.nodes if each.name == LARGE_NODE_NAME)
+    job = loaded.submit_job(1)
+    system.run_for(2000)
+    (node.crash if is_restarted else node.pause)()
+    system.run_for(8000)
+    (node.start if is_restarted else node.resume)()
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 60_000, 100)
+    assert job.steps[0].node_count == 6
+    assert len(system.list_entries(entries.QueryAbandoned)) == is_restarted
