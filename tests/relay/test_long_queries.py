@@ -9,7 +9,8 @@ from choiceledger.ledger.jobs.records import JobState
 from choiceledger.protocol.queries import NodeQuery, QueryBatch
 from choiceledger.queries.records import QueryPlan
 from choiceledger.relay.core import NODE_TIMEOUT_MS
-from tests.deterministic.test_gray_failures import LARGE_NODE_NAME, LoadedSystem
+from tests.deterministic import fixtures
+from tests.deterministic.test_gray_failures import LARGE_NODE_NAME, SMALL_NODE_NAME, LoadedSystem
 from tests.relay.test_relay import ANSWER_B, BATCH, SESSIONS, SUM_OF_BOTH, Relay
 
 
@@ -56,17 +57,41 @@ def test_leader_repeats_a_long_batch_seldom_and_replaces_a_lost_one(monkeypatch)
     assert len(batches) >= 5
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_node_that_is_paused_during_a_long_query_returns_to_it(is_restarted):
-    """The job cannot spare the node. Only a restart loses its computation."""
+def start_long_query(node_name):
+    """Every node computes for 20 s, and the named one is paused after 2 s."""
     loaded = LoadedSystem()
-    system, loaded.default_ms = loaded.system, 20_000
-    [node] = (each for each in system.nodes if each.name == LARGE_NODE_NAME)
+    loaded.default_ms = 20_000
+    [node] = (each for each in loaded.system.nodes if each.name == node_name)
     job = loaded.submit_job(1)
-    system.run_for(2000)
-    (node.crash if is_restarted else node.pause)()
-    system.run_for(8000)
-    (node.start if is_restarted else node.resume)()
-    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 60_000, 100)
+    loaded.system.run_for(2000)
+    node.pause()
+    return loaded.system, node, job
+
+
+@pytest.mark.parametrize("pause_ms", [8000, 30_000])
+def test_long_query_waits_for_a_paused_node_that_it_cannot_spare(pause_ms):
+    system, node, job = start_long_query(LARGE_NODE_NAME)
+    system.run_for(pause_ms)
+    node.resume()
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 12_000, 100)
     assert job.steps[0].node_count == 6
-    assert len(system.list_entries(entries.QueryAbandoned)) == is_restarted
+    assert not system.list_entries(entries.QueryAbandoned)
+
+
+def test_long_query_does_not_wait_for_a_paused_node_that_it_can_spare(monkeypatch):
+    monkeypatch.setattr(fixtures, "NODE_SIZES", (20,) * 50)
+    monkeypatch.setattr(fixtures, "get_residents", fixtures.get_residents.__wrapped__)
+    system, _, job = start_long_query(SMALL_NODE_NAME)
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 18_500, 100)
+    assert job.steps[0].node_count == 49
+
+
+@pytest.mark.parametrize(("is_killed", "timeout_ms"), [(False, 39_000), (True, 19_000)])
+def test_long_query_waits_for_a_lost_node_at_most_as_long_as_a_repeat_takes(is_killed, timeout_ms):
+    system, node, _ = start_long_query(LARGE_NODE_NAME)
+    system.run_for(5000)
+    if is_killed:
+        node.crash()
+    system.wait_until(
+        lambda: system.list_entries(entries.QueryAbandoned), "repeat", timeout_ms - 5000, 100
+    )

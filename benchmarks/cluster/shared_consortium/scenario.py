@@ -81,7 +81,7 @@ class Scenario(msgspec.Struct, frozen=True):
 
     @property
     def job_options(self):
-        """At full size these are the defaults. A rehearsal needs a higher cap and tolerance."""
+        """At full size, the cap is the default one."""
         return {
             "purpose": DEMO_PURPOSE,
             "precision": DEFAULT_PRECISION,

@@ -55,6 +55,7 @@ class Aggregation:
         self.deadline_ms = now_ms + batch.timeout_ms
         self.pending: dict[str, _Part] = {}
         self.suspended: dict[str, _Part] = {}
+        self.suspension_end_ms = math.inf
         self.reported_progress: QueryProgress | None = None
         self._late_positions: tuple[int, ...] = ()
         self._answers: list[tuple[_Part, NodeAnswer]] = []
@@ -143,11 +144,26 @@ class Aggregation:
 
     def resume_node(self, name: str, session_index: int) -> bool:
         """Await a suspended node again, unless the sum is complete or its session has changed."""
-        part = self.suspended.get(name)
+        part = self.suspended.pop(name, None)
         if not (part and self.awaited and part.query.session_index == session_index):
             return False
-        self.pending[name], self.awaited[name] = self.suspended.pop(name), None
+        self.pending[name], self.awaited[name] = part, None
         return True
+
+    def await_suspended_nodes(self, now_ms: float) -> bool:
+        """Call this once no node is awaited. Return whether a long query now awaits those.
+
+        It does so until suspension_end_ms, since a repeat would take as long, or until a cutoff.
+        """
+        duration_ms = now_ms - self.peer_times.sent_ms
+        self.suspension_end_ms = min(self.suspension_end_ms, now_ms + duration_ms)
+        if duration_ms < _LAG_THRESHOLD_MS or now_ms >= min(
+            self.suspension_end_ms, self.deadline_ms
+        ):
+            self.suspended = {}
+        self.pending |= self.suspended
+        self.awaited = dict.fromkeys(self.suspended)
+        return bool(self.awaited)
 
     def release_nodes(self, names: Iterable[str]) -> bool:
         """Like drop_nodes, but an answer of names still counts while others are awaited."""
@@ -186,7 +202,7 @@ class Aggregation:
         if not self.awaited or sum(part.eligible_count for part in parts) > max_late_count:
             return []
         self._late_positions = tuple(part.position for part in parts)
-        self.awaited = {}
+        self.awaited, self.suspended = {}, {}
         return [self.batch.nodes[position][0] for position in self._late_positions]
 
     def list_lagging_nodes(self, now_ms: float) -> list[str]:

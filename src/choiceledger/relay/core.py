@@ -120,7 +120,8 @@ class RelayCore:
         if name in self._nodes:
             self._set_session(name, 0)
             for aggregation in self._aggregations.values():
-                aggregation.suspended.pop(name, None)
+                if aggregation.suspended.pop(name, None):
+                    self._report_if(aggregation.drop_nodes([name]), aggregation)
             self._disconnected_message_ms[name] = self._nodes.pop(name).last_message_ms
             if len(self._disconnected_message_ms) > _MAX_DISCONNECTED_NODE_COUNT:
                 del self._disconnected_message_ms[next(iter(self._disconnected_message_ms))]
@@ -213,6 +214,9 @@ class RelayCore:
                 self._stragglers[aggregation.batch.job_id].add_nodes(aggregation.awaited)
                 self._status_due_ms = 0
                 self._report_if(aggregation.drop_nodes(list(aggregation.pending)), aggregation)
+            elif aggregation.suspended and elapsed_ms >= aggregation.suspension_end_ms:
+                names, aggregation.suspended = aggregation.suspended, {}
+                self._report_if(aggregation.drop_nodes(names), aggregation)
             elif aggregation.awaited:
                 self._check_deadlines(aggregation)
                 if aggregation.awaited:
@@ -354,7 +358,9 @@ class RelayCore:
     def _is_silent(self, name: str) -> bool:
         """A silent node stays ready until NODE_TIMEOUT_MS, so a mistake abandons no query."""
         node = self._nodes[name]
-        return self._clock.elapsed_ms > node.last_message_ms + node.timing.silence_timeout_ms
+        return self._clock.elapsed_ms > node.last_message_ms + min(
+            node.timing.silence_timeout_ms, NODE_TIMEOUT_MS
+        )
 
     def _report_progress(self, aggregation: Aggregation) -> None:
         if progress := aggregation.take_progress(self._is_silent):
@@ -415,12 +421,13 @@ class RelayCore:
             for aggregation in self._aggregations.values():
                 if is_silent:
                     aggregation.suspend_node(name)
-                self._report_if(aggregation.drop_nodes([name]), aggregation)
-                if aggregation.resume_node(name, session_index):
+                elif aggregation.resume_node(name, session_index):
                     node.answers.answered_ms = self._clock.elapsed_ms  # Its deadline restarts.
+                    continue
+                self._report_if(aggregation.drop_nodes([name]), aggregation)
 
     def _report_if(self, is_complete: bool, aggregation: Aggregation) -> None:
-        if is_complete:
+        if is_complete and not aggregation.await_suspended_nodes(self._clock.elapsed_ms):
             # The leader must learn of lost and slow nodes before it sizes the next query.
             if not self._status_due_ms:
                 self._send_status()
