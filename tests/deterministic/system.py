@@ -68,9 +68,9 @@ class System(Cluster):
                     self.promises.reference.membership.epoch == 1 and sender in self.members
                 )
                 require(not (is_upgraded and is_founder), "upgrade: an operator is outdated")
-                message = PeerHeartbeat(message.time_ms, message.node_directory)
+                message = PeerHeartbeat(message.time_ms, message.node_summary)
             case PeerHeartbeat() if recipient.name in self.outdated_names:
-                message = PeerHeartbeat(message.time_ms, message.node_directory)
+                message = PeerHeartbeat(message.time_ms, message.node_summary)
             case SnapshotRequest(offset=0):
                 self.promises.counts["snapshot_transfers"] += 1
             case ArchiveReply():
