@@ -38,7 +38,7 @@ from choiceledger.transport.identity import Identity, Role
 
 NODE_SIZE = 200
 PARAMETER_COUNT = 40
-# Those of a default `metro` fit.
+# Those of a `metro` fit of 36 queries. A shorter fit has the last ones.
 WORD_COUNTS = [56] * 5 + [2081] * 10 + [457] + [210] * 17 + [3726, 441, 475]
 # The first rule permits no job, and the holders of the second can pay for about 8 of the 17.
 RULES = (
@@ -94,19 +94,21 @@ class LedgerWriter:
             message = entries.encode_entry(statement)
             self._append_entry(entries.NodeSigned(name, message, create_signer(key)(message)))
 
-    def add_fits(self, job_ids):
+    def add_fits(self, job_ids, query_count):
         generator, nodes = self._generator, self.state.consent["node_index"]
         for job_id in job_ids:
             self._submit_fit(job_id)
         is_online = generator.random(len(nodes)) >= OFFLINE_FRACTION
         is_reachable = generator.random(len(self.state.registry.nodes)) >= UNREACHABLE_FRACTION
-        for word_count in WORD_COUNTS:
+        for word_count in WORD_COUNTS[-query_count:]:
             redrawn = generator.integers(len(nodes), size=int(REDRAWN_FRACTION * len(nodes)))
             is_online[redrawn] = generator.random(len(redrawn)) >= OFFLINE_FRACTION
             is_present = is_online & is_reachable[nodes]
             for job_id in job_ids:
                 job = self.state.jobs.active[job_id]
-                self._add_step(job, word_count, is_present, np.flatnonzero(is_reachable))
+                self._add_step(
+                    job, query_count, word_count, is_present, np.flatnonzero(is_reachable)
+                )
                 if generator.random() < 1 / 4 and self._signing_keys:
                     self._revoke_consent(self._signing_keys.pop())
 
@@ -142,12 +144,12 @@ class LedgerWriter:
             )
         )
 
-    def _add_step(self, job, word_count, is_present, node_indices):
+    def _add_step(self, job, query_count, word_count, is_present, node_indices):
         generator, step = self._generator, len(job.steps) + 1
         candidates = generator.random((CANDIDATE_COUNT, PARAMETER_COUNT), np.float32)
         candidates[0] = 0
         statistic = generator.bytes(4 * PARAMETER_COUNT**2)
-        rho_units = job.submission.rho_units // len(WORD_COUNTS)
+        rho_units = job.submission.rho_units // query_count
         plan = QueryPlan(
             candidates.tobytes(), PARAMETER_COUNT, (), 0.0, statistic, word_count, 1.0, rho_units
         )
@@ -165,7 +167,7 @@ class LedgerWriter:
                 0,
             )
         )
-        estimate = Estimate(step / len(WORD_COUNTS), False, (0.1,) * PARAMETER_COUNT)
+        estimate = Estimate(step / query_count, False, (0.1,) * PARAMETER_COUNT)
         sums = create_released_sums(job, words)
         self._append_entry(entries.StepCommitted(query.index, sums, 0, estimate, 0))
 
@@ -206,12 +208,13 @@ def main():
 @main.command()
 @click.argument("path", type=Path)
 @click.option("--nodes", "node_count", default=20_000)
-def create(path, node_count):
+@click.option("--queries", "query_count", type=click.IntRange(1, len(WORD_COUNTS)), default=36)
+def create(path, node_count, query_count):
     writer = LedgerWriter()
     for index in range(node_count):
         writer.add_node(index)
-    writer.add_fits(["alone"])
-    writer.add_fits([f"fit-{index}" for index in range(16)])
+    writer.add_fits(["alone"], query_count)
+    writer.add_fits([f"fit-{index}" for index in range(16)], query_count)
     writer.write_export(path)
 
 
@@ -250,13 +253,12 @@ def audit(path):
         log = audited.apply_entries()
         enrolment = itertools.takewhile(lambda x: not isinstance(x, entries.JobSubmitted), log)
         enrolment_ms, _ = measure_milliseconds(sum, (1 for _ in enrolment))
-        step_count, end_seconds = 0, (start_seconds := time.thread_time())
-        for entry in log:
-            step_count += isinstance(entry, entries.StepCommitted)
+        end_seconds = start_seconds = time.thread_time()
+        for _ in log:
             end_seconds = time.thread_time()
     digest_seconds = time.thread_time() - end_seconds
     # All of the first pass over the file is counted toward the fits.
-    fit_seconds = (end_seconds - start_seconds + hash_ms / 1000) / (step_count / len(WORD_COUNTS))
+    fit_seconds = (end_seconds - start_seconds + hash_ms / 1000) / len(audited.state.jobs.summaries)
     fixed_seconds = enrolment_ms / 1000 + digest_seconds
     totals = {
         "fixed_seconds": round(fixed_seconds, 1),

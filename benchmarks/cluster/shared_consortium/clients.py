@@ -56,8 +56,7 @@ class Clients:
         directory = self.cluster.get_credentials_directory(settings.format_lab_name(lab_index))
         return Client(directory / "client.toml", progress=False)
 
-    def run_fit(self, load_name, lab_index, deadline, start_time=0):
-        sleep_until(start_time)
+    def run_fit(self, load_name, lab_index, deadline):
         with self.connect_lab(lab_index) as client:
             try:
                 job = client.submit_fit(
@@ -76,21 +75,16 @@ class Clients:
         for process in processes:
             process.start()
         try:
-            with (
-                self.connect_lab(0) as client,
-                ThreadPoolExecutor(scenario.interactive_fit_count + 1) as pool,
-            ):
+            with self.connect_lab(0) as client, ThreadPoolExecutor(1) as pool:
                 variants = scenario.create_variants()
                 sleep_until(start_time)
                 client.submit_search(variants, job_id=SEARCH_JOB_ID, **scenario.job_options)
-                futures = [pool.submit(self._record_job, "search", client, SEARCH_JOB_ID, deadline)]
+                search = pool.submit(self._record_job, "search", client, SEARCH_JOB_ID, deadline)
                 for index in range(scenario.interactive_fit_count):
-                    lab_index = 1 + index % (settings.LAB_COUNT - 1)
-                    due_time = start_time + (index + 0.5) * scenario.interval_seconds
-                    arguments = "interactive", lab_index, deadline, due_time
-                    futures.append(pool.submit(self.run_fit, *arguments))
-            for future in futures:
-                future.result()
+                    sleep_until(start_time + (index + 0.5) * scenario.interval_seconds)
+                    if time.time() < deadline:
+                        self.run_fit("interactive", 1 + index % (settings.LAB_COUNT - 1), deadline)
+            search.result()
             sleep_until(start_time + (settings.OPERATOR_LOSS_TIME + 1) * scenario.interval_seconds)
         finally:
             self._has_ended.set()

@@ -9,18 +9,13 @@ from collections.abc import Sequence
 from decimal import ROUND_HALF_EVEN, Context
 from fractions import Fraction
 
-import numpy as np
-from numpy.typing import NDArray
-
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.records import Move, QueryPlan
 
 _UNIFORM_BYTE_COUNT = 8
 
 
-def decide_step(
-    plan: QueryPlan, integer_sums: Sequence[int] | NDArray[np.int64], seed: int, step: int
-) -> int:
+def decide_step(plan: QueryPlan, integer_sums: Sequence[int], seed: int, step: int) -> int:
     """Return the index of the accepted candidate, or 0 to keep the incumbent.
 
     The move with the largest released gain (the first, in a tie) is accepted with probability

@@ -411,5 +411,5 @@ def decide_job_step(job: Job, sums: bytes) -> int:
     """Apply the step rule to the unmasked result of the job's sealed query."""
     assert job.query is not None
     entry = job.query.entry
-    integer_sums = np.frombuffer(sums, "<i8", entry.plan.word_count)
+    integer_sums = np.frombuffer(sums, "<i8", entry.plan.word_count).tolist()
     return decide_step(entry.plan, integer_sums, job.submission.seed, entry.step)
