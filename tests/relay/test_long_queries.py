@@ -10,8 +10,8 @@ from choiceledger.protocol.queries import NodeQuery, QueryBatch
 from choiceledger.queries.records import QueryPlan
 from choiceledger.relay.core import NODE_TIMEOUT_MS
 from tests.deterministic import fixtures
-from tests.deterministic.test_gray_failures import LARGE_NODE_NAME, SMALL_NODE_NAME, LoadedSystem
-from tests.relay.test_relay import ANSWER_B, BATCH, SESSIONS, SUM_OF_BOTH, Relay
+from tests.deterministic.loaded_system import LARGE_NODE_NAME, SMALL_NODE_NAME, LoadedSystem
+from tests.relay.support import ANSWER_B, BATCH, SESSIONS, SUM_OF_BOTH, Relay
 
 
 def test_node_that_sends_a_long_answer_is_not_silent():
