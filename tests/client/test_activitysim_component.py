@@ -18,7 +18,7 @@ from tests.client import documents
 
 @np.errstate(all="ignore")
 def compute_utilities(directory, trips):
-    specification = pd.read_csv(directory / "modes.csv", comment="#").fillna(0)
+    specification = pd.read_csv(directory / "modes.csv", comment="#", dtype=str).fillna("0")
     table = pd.read_csv(directory / "modes_coefficients.csv", comment="#", index_col=0)
     factors = specification.iloc[:, 3:].map(lambda x: eval(str(x), {}, table.value.to_dict()))
     values = [
@@ -85,7 +85,7 @@ def test_labels_match_in_every_spelling_that_a_model_accepts(
         parameters.b = {{}}
         alternatives = {{ drive.utility = "b * ({term})", bus.utility = "0" }}"""
     dictionary = create_dictionary({"modes": {"drive": {}, "bus": {}}, "columns": LABELLED_COLUMNS})
-    create_result(text, dictionary, {"b": 1.0}).export_activitysim(tmp_path / "modes.csv")
+    create_result(text, dictionary, [1.0]).export_activitysim(tmp_path / "modes.csv")
     names = ["purpose", "cars", "size", "licence", "area"] * is_categorical
     choosers = CHOOSERS.astype(dict.fromkeys(names, "category"))
     assert compute_utilities(tmp_path, choosers)[:, 0].tolist() == expected
