@@ -109,6 +109,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [link-replacement](link-replacement.md) | A new link changes only the signing key, and the old link, the record and the audit all show it |
 | [yearly-increase](yearly-increase.md) | An entry of the leader adds a signed amount on a signed date, so a revocation needs no clock |
 | [institution-quotas](institution-quotas.md) | A quota counts the sum of an institution's jobs, so no move or revocation affects it |
+| [legacy-formats](legacy-formats.md) | One module for each earlier format overrides the next one's rules, in place of 27 flags. The state is identical after 64,560 recorded entries |
 | [ledger-scale](ledger-scale.md) | At 4 million residents, a step takes 25 ms instead of 81, and the state 1 GiB instead of 3 |
 
 ## Clients and residents
@@ -138,6 +139,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [standard-setting](standard-setting.md) | On 486 one-core hosts, the default fit of `metro` takes 23 to 27 s against a target of 15. Its dependent moves take half |
 | [nodes-per-process](nodes-per-process.md) | Simulated nodes that share a process need a seventh of the memory |
 | [package-layout](package-layout.md) | The layout of the source, and a task stored as kind, version and bytes |
+| [source-size](source-size.md) | The source has almost no dead or repeated code, so it misses its aim of 72,554 lines. What the excess buys |
 | [where-the-time-goes](where-the-time-goes.md) | With 2,000 production nodes the main job takes 47 to 50 s, 8 times its limit, mostly for padding |
 | [standard-setting-comparison](standard-setting-comparison.md) | Both releases fit the main job alternately on the same 500 machines |
 

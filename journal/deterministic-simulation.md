@@ -80,3 +80,18 @@ than before. Two planted bugs fail exactly the same seeds of 400 under both vers
 earlier majority, and 47 for acknowledging before the write. A directed test makes both decisions in one flush.
 
 The repeat at 69748b6 passed all 400,000 runs, with the same totals in the `system` scope.
+
+## Long runs
+
+At commit 4b050b9, 20,000 `system` seeds passed with 3 operators, and 20,000 with 5
+([journal](promise-check.md#the-repeat-after-the-fixes-of-outages-and-the-rate-limit)). A seed takes about 2 s of CPU time
+on an AMD EPYC machine. At an earlier commit, 2,000 `consensus` seeds passed with each number of operators.
+
+With marked backups and vouches ordered by time, 5,000 new `restore` seeds and 5,000 new `consensus` seeds passed with each
+of 3, 5 and 7 operators.
+
+With leases, at a28c788, 5,000, 5,000 and 2,000 `restore` seeds passed with 3, 5 and 7 operators, and 5,000, 2,000 and 1,000
+`consensus` seeds.
+
+At 01c1dae, 5,000 new `system` seeds passed with each of 3, 5 and 7 operators. With moves of residents, at 8ee80b7, 1,000 new seeds
+of each scope passed with each number, and at 439e6ba 500 `system` seeds.

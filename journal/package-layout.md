@@ -13,7 +13,7 @@ It follows the design review's layout, with these differences:
 
 Static checks and 5,101 tests passed at once. One test found the only fault: the launcher starts the revocation agents by a module name relative to its own package.
 A first attempt also renamed the variable `fleet` by text, which changed a heartbeat's field and prose. Names that are serialized need a rename by hand, so `vouch`,
-`slope`, `curvature`, `ladder` and `fleet` remain.
+`slope`, `curvature`, `ladder` and `fleet` remained at first. Later passes renamed identifiers one at a time, and kept each stored name through msgspec's `field(name=...)`.
 
 ## Tasks as bytes
 

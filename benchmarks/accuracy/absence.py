@@ -262,7 +262,7 @@ class AbsentNodes(InProcessNodes):
             rows, population.sizes[index], self._calibration, signs
         )
         parts = [tuple(array.take(diary_rows, 0) for array in part) for part in vectors.parts]
-        vectors = replace(vectors, parts=parts, row_scales=vectors.row_scales[diary_rows])
+        vectors = replace(vectors, parts=parts)
         parts = apply_weighting(vectors, weighting.select_rows(rows)).parts
         return np.concatenate([(factors.T @ values).ravel() for factors, values in parts])
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from choiceledger.api.receipts import ReceiptError
 from choiceledger.api.residents import Confirmation
-from choiceledger.client.receipt_audit import audit_receipt
+from choiceledger.client.resident.receipt_audit import audit_receipt
 from choiceledger.ledger import entries
 from choiceledger.ledger.audit.export import AuditError, sign_head, write_export
 from choiceledger.ledger.audit.state_digest import compute_state_digest

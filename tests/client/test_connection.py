@@ -16,8 +16,8 @@ from choiceledger.api import protocol
 from choiceledger.client import jobs
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
-from choiceledger.client.connection_pool import ConnectionPool
 from choiceledger.client.errors import ApiError, ConfigError, JobEndedError, UnavailableError
+from choiceledger.client.http.connection_pool import ConnectionPool
 from choiceledger.client.resident import ResidentClient
 from choiceledger.consensus.entries import Member
 from choiceledger.transport.addresses import format_private_link

@@ -15,8 +15,8 @@ from choiceledger.api.receipts import ReceiptError, verify_receipt
 from choiceledger.api.residents import SignedRequest
 from choiceledger.client.connection import create_anonymous_context
 from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
-from choiceledger.client.receipt_audit import audit_receipt
 from choiceledger.client.resident import PrivateLink, ResidentClient
+from choiceledger.client.resident.receipt_audit import audit_receipt
 from choiceledger.simulation.local.processes import format_command
 from choiceledger.transport.authority import create_authority, issue_certificate
 from choiceledger.transport.credentials import Credentials

@@ -254,7 +254,7 @@ def verify_receipt_file(
     authority_der = credentials.read_authority(authority_path)
     signer, statement = verify_receipt(receipt_path.read_bytes(), authority_der)
     if export_path:
-        from choiceledger.client.receipt_audit import audit_receipt
+        from choiceledger.client.resident.receipt_audit import audit_receipt
 
         with export_path.open("rb") as export:
             audit_receipt(signer.name, statement, export, authority_der)

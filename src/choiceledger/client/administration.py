@@ -298,3 +298,19 @@ def _exclude_operator(membership: api.MembershipDocument, name: str, commands: s
     if len(names) == 1:
         raise ConsortiumError(f"{name!r} is the only operator; add another one first")
     return [member for member in membership.operators if member.name != name]
+
+
+def found_consortium(config: ClientConfig) -> api.MembershipDocument:
+    """Let the operators start from their first directories, and wait until they have a leader.
+
+    It changes nothing in a running consortium. Each request carries the highest entry that config
+    has seen, and this call stores one beyond the genesis. So the operators refuse a repetition on
+    copies of their first directories.
+    """
+    with Connection.from_config(config, Role.ADMINISTRATOR) as connection:
+        for name in connection.view.get_addresses():
+            with Connection.from_config(config, Role.ADMINISTRATOR, name) as operator:
+                operator.request_bytes("POST", api.FOUNDING_PATH, retry_seconds=_RETRY_SECONDS)
+        return connection.request_document(
+            "GET", api.MEMBERSHIP_PATH, api.MembershipDocument, retry_seconds=_RETRY_SECONDS
+        )

@@ -26,10 +26,10 @@ import msgspec
 from choiceledger.api import protocol
 from choiceledger.api.protocol import ErrorDocument, HttpErrorCode
 from choiceledger.client.config import ClientConfig
-from choiceledger.client.connection_pool import ConnectionPool
 from choiceledger.client.errors import ApiError, ConfigError, DivergedError, UnavailableError
-from choiceledger.client.ledger_view import LedgerView
-from choiceledger.client.request_threads import start_task
+from choiceledger.client.http.connection_pool import ConnectionPool
+from choiceledger.client.http.ledger_view import LedgerView
+from choiceledger.client.http.request_threads import start_task
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.transport import credentials
 from choiceledger.transport.credentials import ConsortiumProfile, Credentials

@@ -130,6 +130,12 @@ def parse_data_expression(text: str, coefficient_names: Collection[str]) -> Expr
     return _require_data(parse_utility(text, coefficient_names), "this expression")
 
 
+def list_summands(expression: Expression) -> list[Expression]:
+    if isinstance(expression, Operation) and expression.operator == "add":
+        return [item for operand in expression.operands for item in list_summands(operand)]
+    return [expression]
+
+
 def iterate_column_names(expression: Expression) -> Iterator[str]:
     if isinstance(expression, Column | LabelMatch):
         yield expression.name

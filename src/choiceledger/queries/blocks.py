@@ -101,14 +101,9 @@ class Release:
 
 @dataclass(frozen=True)
 class BlockVectors(FactoredVectors):
-    """Vectors with one part for each of blocks. row_scales, shape (row_count, 1), shrink them."""
+    """Vectors with one part for each of blocks."""
 
     blocks: Sequence[Block]
-    row_scales: FloatArray
-
-    def scale_rows(self, scales: FloatArray) -> None:
-        for factors in (self.row_scales, *(factors for factors, _ in self.parts)):
-            factors *= scales[:, None]
 
 
 def count_words(blocks: Sequence[Block]) -> int:
@@ -174,7 +169,7 @@ def factorize_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) 
         factors = amplitude * _compute_factors(block, clear_values(norms, is_finite))
         # This may change the caller's array. A copy would set a node's peak memory.
         parts.append((factors, clear_values(rows, is_finite[:, None], in_place=True)))
-    return BlockVectors(parts, blocks, np.ones((len(parts[0][0]), 1)))
+    return BlockVectors(parts, blocks)
 
 
 def apply_weighting(vectors: ResidentVectors, weighting: Weighting) -> ResidentVectors:
@@ -188,7 +183,7 @@ def apply_weighting(vectors: ResidentVectors, weighting: Weighting) -> ResidentV
             with np.errstate(all="ignore"):
                 norms = weighting.weights * np.sqrt(np.vecdot(values, values)) / block.first_knot
                 factors = _compute_factors(block, norms, weighting.replicate_factors)
-            factors *= amplitude * weighting.weights[:, None] * vectors.row_scales
+            factors *= amplitude * weighting.weights[:, None]
             parts[index] = factors, values
     return replace(vectors, parts=parts)
 

@@ -103,8 +103,8 @@ def replace_command(
 @json_option
 def found_command(config_path: Path | None, as_json: bool) -> None:
     """Start a new consortium's ledger, once all its operators run for the first time."""
+    from choiceledger.client.administration import found_consortium
     from choiceledger.client.config import load_config
-    from choiceledger.client.founding import found_consortium
 
     _print_membership(found_consortium(load_config(config_path)), as_json)
 

@@ -27,6 +27,7 @@ from choiceledger.model.expressions import (
     Reference,
     has_reference,
     iterate_references,
+    list_summands,
 )
 from choiceledger.model.structure import Coefficient, Model, Parameter
 from choiceledger.queries.radial_code import FloatArray
@@ -145,7 +146,7 @@ def find_member_utilities(model: Model, excluded_names: Collection[str] = ()) ->
                 _substitute_references(term, replacements)
                 for name, expression in alternative.utility.items()
                 if name in names
-                for term in _list_summands(
+                for term in list_summands(
                     Operation("multiply", (Reference(name), expression)) if name else expression
                 )
             ]
@@ -245,7 +246,7 @@ def iterate_singular_sums(expression: Expression) -> Iterator[list[Expression]]:
             case Operation("power", (_, Number(exponent))) if exponent > 0 and exponent % 1 == 0:
                 pass
             case Operation("divide", (_, item)) | Operation("log" | "sqrt" | "power", (item, *_)):
-                yield from [_list_summands(item)] * has_reference(item)
+                yield from [list_summands(item)] * has_reference(item)
         for operand in expression.operands:
             yield from iterate_singular_sums(operand)
 
@@ -336,12 +337,6 @@ def _substitute_references(
             items = (_substitute_references(item, replacements) for item in operands)
             return Operation(operator, tuple(items))
     return expression
-
-
-def _list_summands(expression: Expression) -> list[Expression]:
-    if isinstance(expression, Operation) and expression.operator == "add":
-        return [item for operand in expression.operands for item in _list_summands(operand)]
-    return [expression]
 
 
 def _find_conflicts(

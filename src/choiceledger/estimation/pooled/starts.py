@@ -18,6 +18,7 @@ from choiceledger.model.expressions import (
     Reference,
     has_reference,
     iterate_references,
+    list_summands,
 )
 from choiceledger.model.families.nonlinear import evaluate_term
 from choiceledger.model.formulas import Array
@@ -68,7 +69,7 @@ def draw_inner_values(
         if alternative.nonlinear_term and len(trips):
             indexes = terms.features[terms.alternatives == j]
             drawer.features = {terms.expressions[k]: design.features[k, trips] for k in indexes}
-            for term in _list_summands(alternative.nonlinear_term):
+            for term in list_summands(alternative.nonlinear_term):
                 drawer.assign_values(term, 1.0)
     return {name: drawer.values[name] for name in inner_names if name in drawer.values}
 
@@ -154,12 +155,6 @@ class _StartDrawer:
         sizes = np.abs(self._evaluate_expression(expression, self.values))
         sizes = sizes[(sizes > 0) & (sizes < np.inf)]
         return float(np.median(sizes)) if len(sizes) else 1.0
-
-
-def _list_summands(expression: Expression) -> list[Expression]:
-    if isinstance(expression, Operation) and expression.operator == "add":
-        return [item for operand in expression.operands for item in _list_summands(operand)]
-    return [expression]
 
 
 def _iterate_depths(expression: Expression, depth: int) -> Iterator[tuple[int, str]]:
