@@ -19,6 +19,7 @@ import numpy as np
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.reuse import name_record
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.units import QUANTIZED_NORM, RHO_UNIT
@@ -103,7 +104,7 @@ def main(variant_count, diary_count, resident_count, precision, epsilon, checked
         text = spec.model_text.replace(f"{name} = {{}}", f"{name} = {{ fixed = 0 }}")
         start_values = dict(zip(fit.parameter_names, fit.parameters.tolist(), strict=True))
         task = FitTask(text, start_values=start_values, precision=precision)
-        task = create_variant_task(task, spec.model_text, fit.estimate)
+        task = create_variant_task(task, name_record(spec.model_text, start_values, fit.estimate))
         job, rho, seconds = measure_job(task, diaries, rows, epsilon, seed)
         click.echo(
             f"without {name}, from that fit: {rho / fit_rho:.2f} of its rho, "

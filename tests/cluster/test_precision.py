@@ -82,9 +82,17 @@ def test_start_from_reuses_sums_only_for_the_same_model_and_sample(cluster, base
 
 
 def test_fit_without_a_record_is_not_silently_paid_for_again(cluster):
-    search = cluster.client.search({"only": MODEL_TEXT}, purpose=PURPOSE, epsilon=100.0)
+    text = MODEL_TEXT.replace("b_cost = {}", "b_cost = {}\nexponent = { start = 1 }")
+    text = text.replace("b_time * time_drive", "b_time * abs(time_drive) ** exponent")
+    fit = cluster.client.fit(text, purpose=PURPOSE, epsilon=200.0)
     with pytest.raises(ApiError, match="cannot be extended, because"):
-        cluster.client.extend(search.get_fit("only"), epsilon=5.0)
+        cluster.client.extend(fit, epsilon=5.0)
+
+
+def test_only_model_of_a_search_is_extended_as_an_ordinary_fit(cluster):
+    search = cluster.client.search({"only": MODEL_TEXT}, purpose=PURPOSE, epsilon=20.0)
+    fit = cluster.client.extend(search.get_fit("only"), epsilon=5.0)
+    assert fit.converged and fit.statistics["reused_rho"].value > 0.8 * search.job.rho_spent
 
 
 @pytest.mark.parametrize("precision", [1.0, 0.5, np.nan, np.inf])

@@ -3,7 +3,7 @@
 import pytest
 
 from choiceledger.client.errors import ApiError, JobError
-from tests.cluster.harness import get_error_line
+from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import MODEL_TEXT, PURPOSE, TRUE_VALUES
 
 BUDGET = {"purpose": PURPOSE, "epsilon": 2000.0}
@@ -104,8 +104,26 @@ def test_waiting_for_a_member_waits_for_its_search(cluster):
     cluster.client.submit_search({"catalog": CATALOG_TEXT}, job_id="pending", **BUDGET)
     job = cluster.client.wait("pending.2")
     assert (job.job_id, job.kind, job.state) == ("pending.2", "fit", "finished")
-    with pytest.raises(ApiError, match=r"part of a search .* `fit --start-from pending\.2`"):
-        cluster.client.extend("pending.2")
+
+
+def test_member_is_extended_from_the_sums_of_its_base(cluster):
+    client, cap = cluster.client, {"epsilon": 2000.0}
+    search = client.search(CATALOG_TEXT, purpose=PURPOSE, precision=2.0, **cap)
+    member = search.get_fit("model1-1")
+    extended = client.extend(member, precision=1.2, **cap)
+    assert extended.converged and extended.statistics["precision"].value < 1.32
+    assert extended.statistics["reused_rho"].value > search.job.rho_spent / 3
+    for name, value in extended.estimates.items():
+        assert value == pytest.approx(TRUE_VALUES[name], abs=4 * extended.standard_errors[name])
+    # The extension holds the base's sums now, so another member is only a difference from them.
+    text = MODEL_TEXT.replace("time_drive", "time_drive ** 2").replace(
+        "time_transit", "time_transit ** 2"
+    )
+    variant = client.fit(text, start_from=extended, purpose=PURPOSE, precision=1.5, **cap)
+    assert variant.converged and variant.job.rho_spent < extended.job.rho_spent
+    again = client.extend(extended, epsilon=5.0)
+    assert again.converged and again.job.epsilon_spent <= 5
+    cluster.run_json("audit", "verify", cluster.export_ledger())
 
 
 def test_search_and_a_later_variant_spend_what_their_precision_needs(cluster):
@@ -121,3 +139,30 @@ def test_search_and_a_later_variant_spend_what_their_precision_needs(cluster):
     for name, value in variant.estimates.items():
         assert value == pytest.approx(member.estimates[name], abs=5 * member.standard_errors[name])
     assert client.get_steps(variant.job_id)[-1].parameters == list(variant.estimates.values())
+
+
+def test_cancelled_search_keeps_its_fitted_members_and_their_sums(cluster):
+    """Each value of the fixed coefficient needs a base fit of its own."""
+    choices = (f"c{n}.parameters.b_cost = {{ fixed = {-0.5 - n / 100} }}" for n in range(30))
+    client, text = cluster.client, MODEL_TEXT + "\n[options.cost]\n" + "\n".join(choices)
+    client.submit_search(text, job_id="cancelled", precision=1.5, **BUDGET)
+    wait_until(lambda: client.get_job("cancelled").step > 70, 120)
+    job = client.cancel("cancelled")
+    fitted = [model for model in job.models if model.converged]
+    assert job.state == "cancelled" and len(job.models) == 30 and 0 < len(fitted) < 30
+    fit = client.get_result(fitted[0].job_id)
+    assert fit.estimates["b_time"] == pytest.approx(TRUE_VALUES["b_time"], abs=0.3)
+    assert "reused_rho" in client.extend(fit, epsilon=5.0).statistics
+
+
+def test_cancelled_fit_is_extended_from_its_rounds(cluster):
+    client = cluster.client
+    client.submit_fit(MODEL_TEXT, job_id="stopped", iterations=400, **BUDGET)
+    wait_until(
+        lambda: any(x.standard_error for x in client.get_job("stopped").parameters.values()), 120
+    )
+    job = client.cancel("stopped")
+    extended = client.extend("stopped", epsilon=20.0)
+    assert (
+        extended.converged and 0 < extended.statistics["reused_rho"].value <= job.rho_spent * 1.001
+    )

@@ -3,13 +3,16 @@
 import functools
 
 import numpy as np
+import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from benchmarks.cases.catalogs import convert_to_diaries, fit_logit
+from choiceledger.estimation.reuse import name_record
 from choiceledger.estimation.task import FitTask
 from choiceledger.queries.records import NodeImbalance
 from choiceledger.tasks.search.record import SearchTask
 from choiceledger.tasks.search.results import decode_results
+from choiceledger.tasks.search.variant import create_variant_task
 from tests.search.panels import OPTIONS, create_catalog, generate_trips
 
 CAP_EPSILON, RESIDENT_COUNT, REGION_COUNT = 50.0, 6000, 750
@@ -23,6 +26,18 @@ class OutageNodes(InProcessNodes):
 
     def select_cohort(self, plan, rows):
         return rows[rows >= REGION_COUNT], 0
+
+
+class DepartureNodes(InProcessNodes):
+    """The first REGION_COUNT residents leave after step_count steps."""
+
+    def __init__(self, task, step_count):
+        super().__init__(task, [convert_to_diaries(generate_regional_trips())], 0)
+        self._step_count = step_count
+
+    def select_population(self, plan, rows):
+        self._step_count -= 1
+        return rows if self._step_count >= 0 else rows[rows >= REGION_COUNT]
 
 
 @functools.cache
@@ -84,3 +99,43 @@ def test_members_keep_an_outage_out_of_their_standard_errors():
     assert job.estimate.converged and job.spent_fraction < 0.02
     assert deviations.max() < 3.5 and np.median(widths) < 1.8
     assert all(x.estimate.outage_covariance for x in decode_results(job.estimate.members))
+
+
+@pytest.mark.parametrize(("precision", "epsilon"), [(1.5, CAP_EPSILON), (None, 4.0)])
+@pytest.mark.parametrize("later_step_count", [1, 4])
+def test_members_describe_those_who_remain_after_the_base_fit(precision, epsilon, later_step_count):
+    """With a cap the search measures again. With an epsilon it may only widen the intervals."""
+    task = create_search(precision)
+    step_count = len(run_job(task, DepartureNodes(task, 10**6), epsilon, 0).steps)
+    job = run_job(task, DepartureNodes(task, step_count - later_step_count), epsilon, 0)
+    deviations, widths = compare_with_remaining_residents(task, job)
+    assert job.estimate.converged and deviations.max() < 3.5
+    assert all(result.rank for result in decode_results(job.estimate.members))
+    assert np.median(widths) < (1.8 if precision else 25)
+
+
+@pytest.mark.parametrize("step_count", [0, 2])
+def test_variant_describes_those_who_remain(step_count):
+    trips, text = generate_regional_trips(), create_search(None).unions[0].model_text
+    base = run_job(FitTask(text, precision=1.5), convert_to_diaries(trips), CAP_EPSILON, 0)
+    values = dict(zip(base.parameter_names, base.parameters.tolist(), strict=True))
+    trips = trips[trips.resident_id >= REGION_COUNT]
+    catalog = create_catalog(
+        trips.assign(resident_id=trips.resident_id - REGION_COUNT), CATALOG_OPTIONS
+    )
+    variant = catalog.select_variant({"income": "with", "time": "merged"})
+    task = FitTask(variant.format_model(), precision=1.5)
+    task = create_variant_task(task, name_record(text, values, base.estimate))
+    job, oracle = (
+        run_job(task, DepartureNodes(task, step_count), CAP_EPSILON, 1),
+        fit_logit(variant),
+    )
+    expected, errors = (
+        [x[name] for name in job.parameter_names]
+        for x in (oracle.estimates, oracle.standard_errors)
+    )
+    assert (
+        job.estimate.converged
+        and np.abs((job.parameters - expected) / job.standard_errors).max() < 3.5
+    )
+    assert np.median(job.standard_errors / errors) < 1.8

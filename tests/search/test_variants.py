@@ -9,8 +9,9 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.catalogs import convert_to_diaries, fit_logit
 from benchmarks.cases.survey_corpus import Survey
+from choiceledger.estimation.reuse import name_record
 from choiceledger.estimation.task import FitTask
-from choiceledger.tasks.search.variant import can_fit_variant, create_variant_task
+from choiceledger.tasks.search.variant import create_variant_task
 from tests.search.panels import OPTIONS, UTILITIES, create_catalog, generate_trips
 
 CAP_EPSILON = 50.0
@@ -28,14 +29,18 @@ def fit_base(income_effect=-0.5):
     )
 
 
+def get_record(text, job, **changes):
+    values = dict(zip(job.parameter_names, job.parameters.tolist(), strict=True))
+    return name_record(text, values, msgspec.structs.replace(job.estimate, **changes))
+
+
 def fit_variant(choices, income_effect=-0.5):
     """Return the job, and its estimates' deviations from the oracle's in standard errors."""
     trips, base_text, base = fit_base(income_effect)
     variant = create_catalog(trips).select_variant(DEFAULT_CHOICES | choices)
     start_values = dict(zip(base.parameter_names, base.parameters.tolist(), strict=True))
     task = FitTask(variant.format_model(), start_values=start_values, precision=1.5)
-    assert can_fit_variant(task, base_text, base.estimate)
-    task = create_variant_task(task, base_text, base.estimate)
+    task = create_variant_task(task, get_record(base_text, base))
     job = run_job(task, convert_to_diaries(trips), CAP_EPSILON, 1)
     assert job.estimate.converged, job.estimate.warnings
     expected = [fit_logit(variant).estimates[name] for name in job.parameter_names]
@@ -65,13 +70,12 @@ def test_other_models_and_higher_precisions_are_no_variants():
     dry_text = (
         create_catalog(trips).select_variant(DEFAULT_CHOICES | {"rain": "without"}).format_model()
     )
-    assert not can_fit_variant(FitTask(log_text, precision=1.5), text, base.estimate)
-    assert not can_fit_variant(FitTask(dry_text, precision=1.1), text, base.estimate)
-    assert not can_fit_variant(FitTask(dry_text), text, base.estimate)
-    partial = msgspec.structs.replace(
-        base.estimate, warnings=("about 9% of the trips were left out",)
-    )
-    assert not can_fit_variant(FitTask(dry_text, precision=1.5), text, partial)
+    record = get_record(text, base)
+    assert not create_variant_task(FitTask(log_text, precision=1.5), record)
+    assert not create_variant_task(FitTask(dry_text, precision=1.1), record)
+    assert not create_variant_task(FitTask(dry_text), record)
+    partial = get_record(text, base, warnings=("about 9% of the trips were left out",))
+    assert not create_variant_task(FitTask(dry_text, precision=1.5), partial)
 
 
 def test_far_more_precise_base_does_not_raise_the_cost():
@@ -80,6 +84,6 @@ def test_far_more_precise_base_does_not_raise_the_cost():
     variant = create_catalog(trips).select_variant(DEFAULT_CHOICES | {"rain": "without"})
     start_values = dict(zip(base.parameter_names, base.parameters.tolist(), strict=True))
     task = FitTask(variant.format_model(), start_values=start_values, precision=1.5)
-    task = create_variant_task(task, text, base.estimate)
+    task = create_variant_task(task, get_record(text, base))
     job = run_job(task, convert_to_diaries(trips), CAP_EPSILON, 1)
     assert job.estimate.converged and job.spent_fraction < cold.spent_fraction / 3

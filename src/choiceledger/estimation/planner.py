@@ -217,7 +217,7 @@ class FitPlanner:
     def __init__(self, task: FitTask, context: JobContext, keeps_record: bool = False) -> None:
         self._task, self._model = task, parse_model(task.model_text)
         self._keeps_record = keeps_record
-        self._step_count, self._progress = 0, 0.0
+        self._step_count, self._round_count, self._progress = 0, 0, 0.0
         incumbent = create_null_parameters(self._model)
         if is_record_readable(task.base_record):
             incumbent = np.array([task.start_values[x] for x in self._model.parameter_names])
@@ -242,7 +242,11 @@ class FitPlanner:
     def record_result(self, result: StepResult) -> Estimate:
         estimate = self._advance_fit(result)
         session = self._session
-        if not (estimate.progress == 1 and self._keeps_record and session.record):
+        if not (self._keeps_record and session.record):
+            return estimate
+        # The ledger keeps the latest record, so a cancelled job loses none of its rounds.
+        count, self._round_count = self._round_count, len(session.record.measurements)
+        if estimate.progress < 1 and count == self._round_count:
             return estimate
         record = replace(
             session.record,

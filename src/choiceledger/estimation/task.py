@@ -12,7 +12,7 @@ from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import Task, check_weight_level
 from choiceledger.model.checks.redundancy import check_redundant_parameters
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import ColumnRange, Estimate
+from choiceledger.queries.records import ColumnRange
 
 _MAX_CODE_RANGE = 10
 
@@ -30,7 +30,8 @@ class FitTask(Task, frozen=True, tag="fit", omit_defaults=True):
         column_ranges: by `compute_name_key` of a name, if the model has a nonlinear term.
         precision: if given, the job's budget is a cap, and the fit spends what this needs.
         base_record: the `Estimate.record` of a fit of this model, from which this one continues.
-        base_model_text, base_estimate: if given, that fit's. This model is then only a restriction.
+        base_model_text: if given, nodes evaluate this model instead. Both model_text and the
+            model of base_record are then restrictions of it.
     """
 
     model_text: str
@@ -44,7 +45,6 @@ class FitTask(Task, frozen=True, tag="fit", omit_defaults=True):
     precision: float | None = None
     base_record: bytes = b""
     base_model_text: str = ""
-    base_estimate: Estimate | None = None
 
     def resolve(
         self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()

@@ -219,6 +219,13 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
     members: bytes = b""
     record: bytes = b""
 
+    def inherit_checkpoint(self, earlier: "Estimate | None") -> "Estimate":
+        """A step before the last has members or a record only if they have changed."""
+        if self.progress >= 1 or not (earlier and (earlier.members or earlier.record)):
+            return self
+        members, record = self.members or earlier.members, self.record or earlier.record
+        return msgspec.structs.replace(self, members=members, record=record)
+
 
 @dataclass(frozen=True)
 class JobContext:

@@ -253,7 +253,8 @@ class QueryTable:
         )
         job.coverage.add_step(plan.rho_units, query.eligible_count, absent_counts)
         del job.queries[0]
-        job.estimate, job.void_count, job.paused_at_ms = entry.estimate, 0, None
+        job.estimate = entry.estimate.inherit_checkpoint(job.estimate)
+        job.void_count, job.paused_at_ms = 0, None
         job.state, job.reason, job.updated_at_ms = JobState.RUNNING, "", entry.time_ms
         if entry.estimate.progress >= 1:
             self._jobs.end_job(job, JobState.FINISHED, "", entry.time_ms)

@@ -44,8 +44,8 @@ class ExtensionRequest(TaskRequest, frozen=True, tag="extend"):
             raise RequestError(f"job {self.fit!r} is not a fit")
         if jobs.has_unstored_measurements(self.fit):
             raise RequestError(
-                f"job {self.fit!r} cannot be extended, because it has a nonlinear term, is part of "
-                f"a search or ran on an earlier release; `fit --start-from {self.fit}` pays in full"
+                f"job {self.fit!r} cannot be extended, because it has stored no sums, as with a "
+                f"nonlinear term or an earlier release; `fit --start-from {self.fit}` pays in full"
             )
         proposer: Proposer = "newton" if task.proposer == "newton" else "surrogate"
         return FitRequest(model_text, None, proposer, self.fit).create_task(jobs, None)

@@ -55,6 +55,7 @@ class BaseFit:
     active_fractions: FloatArray
     capped_share: float
     mean_weight: float
+    resident_count: int
     changed_count: int
 
     @property
@@ -117,5 +118,6 @@ def create_base_fit(
         * estimate.statistics["capped_resident_count"][0]
         / count,
         mean_weight=session.mean_weight,
+        resident_count=count,
         changed_count=changed_count,
     )

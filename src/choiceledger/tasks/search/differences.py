@@ -224,7 +224,6 @@ class _Rounds:
         releases, result = yield from self.test_moves(
             members, points, _GAIN_COST * cost, blocks, differences
         )
-        context = session.context
         variances, curvatures = (
             _shrink_rows(*_unmix_rows(estimate_clipped_mean(release), mixing.inverse))
             for release in (
@@ -234,7 +233,7 @@ class _Rounds:
         )
         hidden_share = _HIDDEN_NOISE_RATIO * get_fraction_noise(releases["variances"])
         for index, member in enumerate(members):
-            ratios = 1 + variances[index] / member.compute_score_variances(context.resident_count)
+            ratios = 1 + variances[index] / member.compute_score_variances()
             member.hidden_share = min(member.hidden_share, hidden_share)
             member.add_variation(points[index], ratios, curvatures[index] if flags[index] else None)
         release, norms = releases["scores"], releases["score_norm"]

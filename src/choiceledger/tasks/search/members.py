@@ -64,6 +64,9 @@ class FittedPoint:
 
     Attributes:
         union_values: values in the parameters of the union at union_index.
+        changed_count: that of the last step of the ordinary fit.
+        active_fractions: the fraction of the residents who determine each parameter.
+        record: that of the ordinary fit, from `name_record`.
         search, base: for a member's search, it and its base's fit.
     """
 
@@ -72,6 +75,9 @@ class FittedPoint:
     union_index: int
     union_values: FloatArray
     mean_weight: float
+    changed_count: int
+    active_fractions: FloatArray
+    record: bytes
     search: "MemberSearch | None" = None
     base: "FittedPoint | None" = None
 
@@ -195,11 +201,11 @@ class MemberSearch:
         matrix[:, self.slots] = self.embedding
         return matrix
 
-    def compute_score_variances(self, resident_count: int) -> FloatArray:
+    def compute_score_variances(self) -> FloatArray:
         """Return those of the base's residents along this member's ridges, by slot."""
         ridges, variances = self.ridges, np.ones(len(self.span))
         variances[self.slots] = np.vecdot(ridges @ self.base.sampling_covariance, ridges)
-        return resident_count * variances
+        return self.base.resident_count * variances
 
     def propose_move(self) -> FloatArray:
         """Return optimum, within one unit of the incumbent along each logarithmic coordinate."""
@@ -243,13 +249,11 @@ class MemberSearch:
             self._observed_change = math.sqrt(excess / (step @ step))
         self._pool_gradients()
 
-    def create_point(
-        self, root: FittedPoint, resident_count: int, precision: float | None
-    ) -> FittedPoint:
+    def create_point(self, root: FittedPoint, precision: float | None) -> FittedPoint:
         """root is the base's own result."""
         estimate = diagnostics.create_failed_estimate(self.model, _TOO_DISTANT)
         if self.is_converged:
-            estimate = self._create_estimate(resident_count)
+            estimate = self._create_estimate()
             ratio = estimate.statistics["precision"][0]
             if precision and ratio > _PRECISION_TOLERANCE * precision:
                 warnings = (*estimate.warnings, _IMPRECISE.format(precision, ratio))
@@ -260,11 +264,14 @@ class MemberSearch:
             root.union_index,
             self.base.subspace.embedding @ self.convert_to_base(self.incumbent),
             root.mean_weight,
+            root.changed_count,
+            self.base.active_fractions[self.slots],
+            root.record,
             self,
             root,
         )
 
-    def _create_estimate(self, resident_count: int) -> Estimate:
+    def _create_estimate(self) -> Estimate:
         """Return the result at optimum, without log-likelihoods."""
         base, model = self.base, self.model
         inverse = np.linalg.inv(self.span.T @ self._hessian @ self.span)
@@ -303,7 +310,9 @@ class MemberSearch:
         warnings += [x for x in base.estimate.warnings if x.startswith(_SHARED_WARNINGS)]
         warnings += [_APPROXIMATE] * self.is_distant
         products = np.outer(derivatives, derivatives)
-        inverse_hessian = compute_sandwich_covariance(self._basis.axes, inverse) / resident_count
+        inverse_hessian = (
+            compute_sandwich_covariance(self._basis.axes, inverse) / base.resident_count
+        )
         estimate = Estimate(
             1.0,
             converged=not is_undetermined.any(),

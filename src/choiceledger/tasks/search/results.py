@@ -25,11 +25,16 @@ class MemberRank(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class MemberResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """values is empty if the member has no estimate, and rank is None without standard errors."""
+    """values is empty if the member has no estimate, and rank is None without standard errors.
+
+    Attributes:
+        record_index: the member whose estimate holds the record of this one's base, or -1.
+    """
 
     values: tuple[float, ...]
     estimate: Estimate
     rank: MemberRank | None = None
+    record_index: int = -1
 
 
 @functools.lru_cache(maxsize=2)

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.estimation.planner import FitPlanner
+from choiceledger.estimation.reuse import name_record
 from choiceledger.estimation.session import Procedure
 from choiceledger.estimation.task import FitTask
 from choiceledger.privacy.units import QUANTIZED_NORM
@@ -45,20 +46,24 @@ class SearchSession:
         incumbent: the ledger's. It holds the parameters of the latest ordinary fit, and zeros.
         follows_member: whether it holds those of the only member instead.
         independent_plans: the queries that will follow the current one, whatever its result.
-        changed_count: that of the latest step.
+        record: the latest one of an ordinary fit, from `name_record`.
+        changed_count, eligible_count: those of the latest step.
     """
 
     context: JobContext
     incumbent: FloatArray
     follows_member: bool = False
     independent_plans: Sequence[QueryPlan] = ()
-    changed_count: int = 0
+    record: bytes = b""
     step_count: int = 0
+    changed_count: int = field(init=False)
+    eligible_count: int = field(init=False)
     remaining_units: int = field(init=False)
     cohort_size: int = field(init=False)
 
     def __post_init__(self) -> None:
         self.remaining_units, self.cohort_size = self.context.rho_units, self.context.resident_count
+        self.changed_count, self.eligible_count = self.context.base_changed_count, self.cohort_size
 
     @property
     def spent_units(self) -> int:
@@ -73,38 +78,72 @@ class SearchSession:
         return (clip_norm * self.compute_noise(1) / noise) ** 2
 
     def run_fit(
-        self, task: FitTask, subspace: Subspace, rho_units: float
+        self, task: FitTask, subspace: Subspace, rho_units: float, is_followed: bool = True
     ) -> Procedure[tuple[FittedPoint, BaseFit | None]]:
-        """Run an ordinary fit within rho_units."""
-        remaining_units, changed_count = max(int(rho_units), 1), self.changed_count
-        seed = self.context.seed + self.step_count
-        context = replace(self.context, seed=seed, rho_units=remaining_units, base_changed_count=0)
-        planner = FitPlanner(task, context)
+        """Run an ordinary fit within rho_units. With is_followed, the ledger decides its moves."""
+        remaining_units = max(int(rho_units), 1)
+        planner = FitPlanner(task, self.create_context(remaining_units), keeps_record=True)
+        names = planner.session.model.parameter_names
         while True:
-            plan = self._wrap_plan(planner.propose_query(remaining_units), subspace)
-            others = [self._wrap_plan(x, subspace) for x in planner.propose_independent_queries()]
-            result, query = yield from self._run_plan(plan, others)
-            assert isinstance(query, FitQuery)
+            plans = planner.propose_query(remaining_units), *planner.propose_independent_queries()
+            result = yield from self.run_fit_query(plans, subspace, is_followed)
             remaining_units = min(remaining_units - result.plan.rho_units, self.remaining_units)
             remaining_units = max(remaining_units, 0)
-            result = replace(
-                result,
-                plan=restore_fit_plan(result.plan, query),
-                remaining_rho_units=remaining_units,
-                changed_count=result.changed_count - changed_count,
-            )
-            if (estimate := planner.record_result(result)).progress == 1:
+            estimate = planner.record_result(replace(result, remaining_rho_units=remaining_units))
+            values = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
+            if outcome := planner.session.outcome:
+                # The ranking needs this of a partly converged fit too.
+                statistics = {"log_likelihood_shortfall": outcome[1].optimality_gap}
+                estimate = msgspec.structs.replace(
+                    estimate, statistics=estimate.statistics | statistics
+                )
+            named_values = dict(zip(names, values.tolist(), strict=True))
+            record = name_record(task.model_text, named_values, estimate)
+            self.record = record or self.record
+            if estimate.progress == 1:
                 break
-        values = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
-        if outcome := planner.session.outcome:
-            # The ranking needs this of a partly converged fit too.
-            statistics = {"log_likelihood_shortfall": outcome[1].optimality_gap}
-            estimate = msgspec.structs.replace(
-                estimate, statistics=estimate.statistics | statistics
-            )
-        union_values, mean_weight = subspace.embedding @ values, planner.session.mean_weight
-        root = FittedPoint(values, estimate, subspace.union_index, union_values, mean_weight)
+        estimate = msgspec.structs.replace(estimate, record=b"")
+        root = FittedPoint(
+            values,
+            estimate,
+            subspace.union_index,
+            subspace.embedding @ values,
+            planner.session.mean_weight,
+            self.changed_count,
+            outcome[1].active_fractions if outcome else np.ones(len(values)),
+            record,
+        )
         return root, create_base_fit(planner.session, estimate, subspace, self.changed_count)
+
+    def create_context(self, rho_units: int) -> JobContext:
+        """Return the context of an ordinary fit that begins now."""
+        return replace(
+            self.context,
+            seed=self.context.seed + self.step_count,
+            rho_units=rho_units,
+            resident_count=self.eligible_count,
+            base_changed_count=self.changed_count,
+        )
+
+    def run_fit_query(
+        self, plans: Sequence[QueryPlan], subspace: Subspace, is_followed: bool
+    ) -> Procedure[StepResult]:
+        """Run the first of an ordinary fit's plans, and return the result as that fit expects."""
+        plan, *others = (self._wrap_plan(item, subspace, is_followed) for item in plans)
+        result, query = yield from self._run_plan(plan, others)
+        assert isinstance(query, FitQuery)
+        plan = restore_fit_plan(result.plan, query)
+        if is_followed:
+            return replace(result, plan=plan)
+        accepted_index = decide_step(
+            plan, self._get_sums(result), self.context.seed, self.step_count
+        )
+        return replace(result, plan=plan, accepted_index=accepted_index)
+
+    @staticmethod
+    def _get_sums(result: StepResult) -> list[int]:
+        sums: list[int] = np.rint(QUANTIZED_NORM * result.sums).astype(np.int64).tolist()
+        return sums
 
     def run_query(
         self, query: MoveQuery | RankingQuery, **fields: object
@@ -132,8 +171,7 @@ class SearchSession:
             )
             return releases, result, [bool(result.accepted_index)]
         releases, result = yield from self.run_query(query, temperature=temperature)
-        sums = np.rint(QUANTIZED_NORM * result.sums).astype(np.int64).tolist()
-        is_accepted = []
+        sums, is_accepted = self._get_sums(result), []
         for word_index, member_index in enumerate(query.member_indices):
             plan = msgspec.structs.replace(result.plan, moves=(Move(1, word_index, 1.0),))
             step = self.step_count * MAX_VARIANT_COUNT + member_index
@@ -154,11 +192,21 @@ class SearchSession:
             self.incumbent = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
             self.remaining_units, self.cohort_size = result.remaining_rho_units, result.cohort_size
             self.changed_count, self.step_count = result.changed_count, self.step_count + 1
+            self.eligible_count = result.eligible_count
             if _is_same_query(recorded := decode_statistic(result.plan.statistic), expected):
                 return result, recorded
             plan, independent_plans = self._replace_incumbent(plan), ()
 
-    def _wrap_plan(self, plan: QueryPlan, subspace: Subspace) -> QueryPlan:
+    def _wrap_plan(self, plan: QueryPlan, subspace: Subspace, is_followed: bool) -> QueryPlan:
+        if not is_followed:
+            query = FitQuery(subspace, plan.candidates, plan.statistic, plan.moves)
+            return msgspec.structs.replace(
+                plan,
+                candidates=self.incumbent.astype("<f4").tobytes(),
+                parameter_count=len(self.incumbent),
+                moves=(),
+                statistic=encode_statistic(query),
+            )
         candidates = plan.get_candidates()
         statistic = encode_statistic(FitQuery(subspace, candidates[0].tobytes(), plan.statistic))
         padded = np.pad(candidates, [(0, 0), (0, len(self.incumbent) - plan.parameter_count)])

@@ -9,7 +9,7 @@ import numpy as np
 from choiceledger.estimation.search.coordinates import Coordinates
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import QueryPlan
+from choiceledger.queries.records import Move, QueryPlan
 
 
 class _Statistic(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -27,12 +27,15 @@ class FitQuery(_Statistic, frozen=True, tag="search/fit/1"):
     """One query of an ordinary fit, whose candidates are the first columns of the plan's.
 
     Attributes:
-        incumbent: candidate 0. The ledger has that of the previous fit, until a move is accepted.
+        candidates: candidate 0, of which the ledger has that of the previous fit until a move is
+            accepted. If the ledger's incumbent does not follow this fit, all candidates.
+        moves: those that the ledger does not decide.
     """
 
     subspace: Subspace
-    incumbent: bytes
+    candidates: bytes
     statistic: bytes
+    moves: tuple[Move, ...] = ()
 
 
 class ScoreDifferences(_Statistic, frozen=True):
@@ -111,9 +114,13 @@ SearchStatistic = FitQuery | MoveQuery | RankingQuery
 def restore_fit_plan(plan: QueryPlan, query: FitQuery) -> QueryPlan:
     """Return plan as the fit within the search asked it."""
     size = query.subspace.embedding.shape[1]
-    candidates = query.incumbent + plan.get_candidates()[1:, :size].tobytes()
+    candidates = query.candidates + plan.get_candidates()[1:, :size].tobytes()
     return msgspec.structs.replace(
-        plan, candidates=candidates, parameter_count=size, statistic=query.statistic
+        plan,
+        candidates=candidates,
+        parameter_count=size,
+        moves=plan.moves or query.moves,
+        statistic=query.statistic,
     )
 
 

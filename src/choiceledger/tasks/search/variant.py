@@ -4,6 +4,7 @@ The earlier fit's record is the base, so the job pays only for the differences f
 """
 
 import math
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -11,13 +12,20 @@ import numpy as np
 from choiceledger.estimation.budget.forecast import forecast_cost
 from choiceledger.estimation.inference import diagnostics
 from choiceledger.estimation.inference.estimate import infer_optimum
-from choiceledger.estimation.reuse import decode_record
+from choiceledger.estimation.measurement.measurements import carry_measurements
+from choiceledger.estimation.reuse import FitRecord, decode_record, get_record_source
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
-from choiceledger.privacy.units import RHO_UNIT
+from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, RHO_UNIT
 from choiceledger.queries.records import Estimate, JobContext
-from choiceledger.tasks.search.base_fits import create_base_fit
+from choiceledger.tasks.search.base_fits import BaseFit, create_base_fit
+from choiceledger.tasks.search.continuation import (
+    continue_task,
+    has_omitted_trips,
+    is_worth_refitting,
+    widen_for_changes,
+)
 from choiceledger.tasks.search.differences import choose_target_variance, fit_members
 from choiceledger.tasks.search.members import FittedPoint, MemberSearch
 from choiceledger.tasks.search.planner import MAX_RANKING_COST, ProcedurePlanner
@@ -34,91 +42,174 @@ _ADDED_VARIANCE = 0.1
 _COLD_COST_RATIO = 4
 # Of an ordinary fit's cost.
 _TYPICAL_COST = 1 / 20
+# Of the job's budget, the most for continuing the base.
+_MAX_BASE_FRACTION = 3 / 4
 
 
-def can_fit_variant(task: FitTask, base_text: str, base: Estimate) -> bool:
-    """Return whether task's model is a restriction of the base's, which is precise enough.
+def create_variant_task(task: FitTask, record: bytes, is_extension: bool = False) -> FitTask | None:
+    """Return task as a variant of the fit that made record, if it can be one.
 
-    A base that left trips out may have needed columns that the variant does not.
+    That fit must be precise enough, unless task extends a job that was already its variant. One
+    that left trips out may have needed columns that the variant does not.
     """
-    precision = base.statistics.get("precision", (np.inf, 0.0))[0]
-    if not (base.converged and precision <= _PRECISION_TOLERANCE * (task.precision or 0)):
-        return False
-    if task.proposer != "surrogate":
-        return False
-    base_model, model = parse_model(base_text), parse_model(task.model_text)
+    source = get_record_source(record)
+    base_model, model = parse_model(source.model_text), parse_model(task.model_text)
     has_same_trips = set(base_model.column_names) <= set(model.column_names)
-    has_same_trips |= not any("trips were left out" in text for text in base.warnings)
-    return has_same_trips and find_embedding(base_model, model) is not None
-
-
-def create_variant_task(task: FitTask, base_text: str, base: Estimate) -> FitTask:
-    summary = msgspec.structs.replace(base, covariance=b"", outage_covariance=b"", record=b"")
-    return msgspec.structs.replace(
-        task, base_record=base.record, base_model_text=base_text, base_estimate=summary
-    )
+    has_same_trips |= not has_omitted_trips(source.estimate)
+    if not (is_extension or (has_same_trips and _is_precise(source.estimate, task.precision))):
+        return None
+    if (
+        task.proposer != "surrogate"
+        or task.iteration_count
+        or find_embedding(base_model, model) is None
+    ):
+        return None
+    return msgspec.structs.replace(task, base_record=record, base_model_text=source.model_text)
 
 
 def forecast_variant_cost(task: FitTask, context: JobContext) -> int:
     """A base that is more precise than task asks for does not raise the cost."""
+    units = _forecast_difference_cost(task, context)
+    if _is_precise(get_record_source(task.base_record).estimate, task.precision):
+        return units
+    return (
+        min(
+            units + forecast_cost(_continue_base(task, task.base_record), context),
+            MAX_JOB_RHO_UNITS,
+        )
+        if task.precision
+        else context.rho_units
+    )
+
+
+def _forecast_difference_cost(task: FitTask, context: JobContext) -> int:
     record, cold_units = decode_record(task.base_record), forecast_cost(_remove_base(task), context)
     units = min(record.spent_units if record else 0, _COLD_COST_RATIO * cold_units)
     return max(math.ceil(_TYPICAL_COST * units), 1)
 
 
+def _is_precise(estimate: Estimate, precision: float | None) -> bool:
+    reached, _ = estimate.statistics.get("precision", (math.inf, 0.0))
+    return estimate.converged and reached <= _PRECISION_TOLERANCE * (precision or 0)
+
+
 def _remove_base(task: FitTask) -> FitTask:
-    return msgspec.structs.replace(task, base_record=b"", base_model_text="", base_estimate=None)
+    return msgspec.structs.replace(task, base_record=b"", base_model_text="")
+
+
+def _continue_base(task: FitTask, record: bytes) -> FitTask:
+    """The base leaves room for the differences' variance."""
+    precision = task.precision and math.sqrt(
+        1 + (task.precision**2 - 1) / (1 + 2 * _ADDED_VARIANCE)
+    )
+    text = get_record_source(record).model_text
+    task = msgspec.structs.replace(_remove_base(task), model_text=text, precision=precision)
+    return continue_task(task, record)
+
+
+def _restore_base(data: bytes, resident_count: int) -> tuple[FittedPoint, BaseFit | None]:
+    record, source = decode_record(data), get_record_source(data)
+    assert record, "the record is of another version"
+    model = parse_model(source.model_text)
+    values = np.array([source.values[name] for name in model.parameter_names])
+    context = JobContext(0, record.spent_units, resident_count, 1.0)
+    session = FitSession(model, context, values, mean_weight=record.mean_weight, record=record)
+    inference = infer_optimum(
+        record.scales, carry_measurements(model, record.measurements), context
+    )
+    session.outcome, subspace = (record.scales, inference), Subspace(0, np.eye(len(values)))
+    root = FittedPoint(
+        values,
+        source.estimate,
+        0,
+        values,
+        record.mean_weight,
+        record.changed_count,
+        inference.active_fractions,
+        data,
+    )
+    if source.estimate.progress < 1:
+        return root, None
+    return root, create_base_fit(session, source.estimate, subspace, record.changed_count)
 
 
 class VariantPlanner(ProcedurePlanner):
     """The ledger's incumbent is the variant's, so the ledger decides its moves."""
 
     def __init__(self, task: FitTask, context: JobContext) -> None:
-        record, estimate = decode_record(task.base_record), task.base_estimate
-        base_model, self._model = parse_model(task.base_model_text), parse_model(task.model_text)
-        embedding = find_embedding(base_model, self._model)
-        assert record and estimate and embedding is not None, "can_fit_variant was not checked"
-        values = np.array([task.start_values[name] for name in base_model.parameter_names])
-        earlier_context = JobContext(0, record.spent_units, context.resident_count, 1.0)
-        earlier = FitSession(base_model, earlier_context, values, mean_weight=record.mean_weight)
-        earlier.record = record
-        earlier.outcome = (
-            record.scales,
-            infer_optimum(record.scales, record.measurements, earlier_context),
-        )
-        subspace = Subspace(0, np.eye(len(values)))
-        base = create_base_fit(earlier, estimate, subspace, record.changed_count)
-        assert base, "a converged fit has standard errors"
-        self._task, self._base_units, self._estimate = task, record.spent_units, Estimate(0.0)
-        self._root = FittedPoint(values, estimate, 0, values, record.mean_weight)
-        self._search = MemberSearch(0, self._model, base, embedding)
-        start = self._search.coordinates.convert_to_parameters(self._search.incumbent)
-        super().__init__(SearchSession(context, start, follows_member=True), self._run_fit())
+        self._task, self._model, self._estimate = task, parse_model(task.model_text), Estimate(0.0)
+        embedding = find_embedding(parse_model(task.base_model_text), self._model)
+        assert embedding is not None, "the task is not from create_variant_task"
+        self._embedding, self._checkpoint_record = embedding, b""
+        self._root, self._base = _restore_base(task.base_record, context.resident_count)
+        start = np.linalg.lstsq(embedding, self._root.values)[0].astype(np.float64)
+        if self._base:
+            search = MemberSearch(0, self._model, self._base, embedding)
+            start = search.coordinates.convert_to_parameters(search.incumbent)
+        start = start.clip(self._model.lower_bounds, self._model.upper_bounds)
+        session = SearchSession(context, start, follows_member=True, record=task.base_record)
+        super().__init__(session, self._run_fit())
 
     def _run_fit(self) -> Procedure[None]:
-        session, search, base = self._session, self._search, self._search.base
-        target_variance = choose_target_variance(base, self._task.precision, _ADDED_VARIANCE)
-        min_cost = forecast_variant_cost(self._task, session.context)
-        # Differences that cost more than an ordinary fit are no better than one.
-        rho_units = min(session.remaining_units / 2, min_cost / _TYPICAL_COST)
-        yield from fit_members(session, [search], target_variance, min_cost, rho_units)
-        if search.is_distant or not search.is_converged:
-            task, subspace = _remove_base(self._task), Subspace(0, search.embedding)
-            point, _ = yield from session.run_fit(task, subspace, session.remaining_units)
-            self._estimate = point.estimate
-            return
-        point = search.create_point(
-            self._root, session.context.resident_count, self._task.precision
+        """Continue the base if it is too noisy, or if the population has changed."""
+        session, task, record = self._session, self._task, decode_record(self._task.base_record)
+        assert record
+        if not _is_precise(self._root.estimate, task.precision) or self._is_outdated(record):
+            yield from self._continue_base()
+        point = yield from self._fit_variant()
+        if self._is_outdated(record) and point.search:
+            yield from self._continue_base()
+            point = yield from self._fit_variant()
+        estimate = widen_for_changes(session, point, point.estimate)
+        statistics = estimate.statistics | {"reused_rho": (record.spent_units * RHO_UNIT, 0.0)}
+        self._estimate = msgspec.structs.replace(
+            estimate,
+            statistics=statistics if point.search else estimate.statistics,
+            record=point.record,
         )
-        rho_units = MAX_RANKING_COST * max(session.spent_units, min_cost)
-        [estimate], _ = yield from rank_members(session, [point], rho_units)
-        statistics = estimate.statistics | {"reused_rho": (self._base_units * RHO_UNIT, 0.0)}
-        self._estimate = msgspec.structs.replace(estimate, statistics=statistics)
+
+    def _is_outdated(self, record: FitRecord) -> bool:
+        budget_ratio = _MAX_BASE_FRACTION * self._session.remaining_units / record.spent_units
+        return is_worth_refitting(self._session, self._root, budget_ratio)
+
+    def _continue_base(self) -> Procedure[None]:
+        session, task = self._session, _continue_base(self._task, self._root.record)
+        subspace = Subspace(0, np.eye(len(self._embedding)))
+        rho_units = _MAX_BASE_FRACTION * session.remaining_units
+        self._root, self._base = yield from session.run_fit(task, subspace, rho_units, False)
+
+    def _fit_variant(self) -> Procedure[FittedPoint]:
+        session, task = self._session, self._task
+        if base := self._base:
+            search = MemberSearch(0, self._model, base, self._embedding)
+            search.incumbent = search.coordinates.convert_to_point(session.incumbent)
+            target_variance = choose_target_variance(base, task.precision, _ADDED_VARIANCE)
+            min_cost = _forecast_difference_cost(task, session.context)
+            # Differences that cost more than an ordinary fit are no better than one.
+            rho_units = min(session.remaining_units / 2, min_cost / _TYPICAL_COST)
+            yield from fit_members(session, [search], target_variance, min_cost, rho_units)
+            if search.is_converged and not search.is_distant:
+                point = search.create_point(self._root, task.precision)
+                rho_units = min(
+                    session.remaining_units, MAX_RANKING_COST * max(session.spent_units, min_cost)
+                )
+                [estimate], _ = yield from rank_members(session, [point], rho_units)
+                return replace(point, estimate=estimate)
+        subspace = Subspace(0, self._embedding)
+        point, _ = yield from session.run_fit(_remove_base(task), subspace, session.remaining_units)
+        # Its measurements lack the trips that only the base's model cannot use.
+        return replace(point, record=b"") if has_omitted_trips(point.estimate) else point
+
+    def _create_checkpoint(self, progress: float) -> Estimate:
+        is_new = self._checkpoint_record is not self._root.record
+        self._checkpoint_record = self._root.record
+        return Estimate(progress, record=self._root.record * is_new)
 
     def _advance_progress(self, progress: float) -> float:
         return progress + (1 - progress) / 8
 
     def _create_estimate(self, *warnings: str) -> Estimate:
-        if warnings:
-            return diagnostics.create_failed_estimate(self._model, f"not converged: {warnings[0]}")
-        return self._estimate
+        if not warnings:
+            return self._estimate
+        estimate = diagnostics.create_failed_estimate(self._model, f"not converged: {warnings[0]}")
+        return msgspec.structs.replace(estimate, record=self._root.record)

@@ -81,9 +81,9 @@ class _EarlierJobs:
 
     def get_start(self, job_id: str) -> tuple[dict[str, float], bytes]:
         job, _, estimate = _get_finished_fit(self.call, job_id)
-        if not (values := get_parameters(job)):
+        if not ((values := get_parameters(job)) or is_record_readable(estimate.record)):
             raise RequestError(f"job {job_id!r} has no estimates")
-        return dict(zip(job.submission.parameter_names, values, strict=True)), estimate.covariance
+        return dict(zip(job.submission.parameter_names, values, strict=False)), estimate.covariance
 
     def has_unstored_measurements(self, job_id: str) -> bool:
         estimate = _get_finished_fit(self.call, job_id)[2]
@@ -123,11 +123,15 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
 
 
 def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, str, records.Estimate]:
-    """Return a fit or a calibration, with its model file and its last estimate."""
+    """Return a fit or a calibration, with its model file and its last estimate.
+
+    A fit that was cancelled or has failed counts if it has stored any measurements.
+    """
     job = get_readable_job(call, job_id)
     if not (model_text := get_model_text(job)):
         advice = f"; name one of its models, such as {job_id}.1" * bool(list_members(job))
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is not a fit{advice}")
-    if job.state is not JobState.FINISHED or job.estimate is None:
+    has_record = job.estimate and job.estimate.record and job.population.last_members
+    if not (job.estimate and (job.state is JobState.FINISHED or has_record)):
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is {job.state}, not finished")
     return job, model_text, job.estimate

@@ -3,26 +3,25 @@
 The ledger checks the purpose, institution and sample again, and keeps the population.
 """
 
-import msgspec
-
 from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.models import select_constraints
-from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.tasks import Task
-from choiceledger.estimation.reuse import is_record_readable
+from choiceledger.estimation.reuse import get_record_source, name_record
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.quotas import get_key
 from choiceledger.ledger.jobs.records import Job
 from choiceledger.ledger.residents.consent import DataUse
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.http.background import run_in_background
-from choiceledger.operator.http.documents.job_documents import get_model_text
+from choiceledger.operator.http.documents.job_documents import get_model_text, get_parameters
+from choiceledger.operator.http.documents.job_members import get_parent_id
 from choiceledger.operator.http.documents.job_plans import round_down_count
 from choiceledger.operator.http.documents.job_requests import get_readable_job
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call
-from choiceledger.tasks.search.variant import can_fit_variant, create_variant_task
+from choiceledger.tasks.search.continuation import continue_task
+from choiceledger.tasks.search.variant import create_variant_task
 
 # A fit that only starts from another asks everyone, if more than this share has joined since.
 _MAX_JOINED_FRACTION = 0.01
@@ -35,7 +34,6 @@ async def attach_record(
     request: tasks.TaskRequest,
     task: Task,
     use: DataUse,
-    constraints: tuple[ColumnDefinition, ...],
 ) -> tuple[Task, str]:
     """Return task with the earlier fit's record and that job's identifier, if it may be reused.
 
@@ -48,19 +46,21 @@ async def attach_record(
         case _:
             return task, ""
     assert isinstance(task, FitTask) and job.estimate
-    if not is_record_readable(job.estimate.record):
+    text, values = get_model_text(job), get_parameters(job)
+    named_values = dict(zip(job.submission.parameter_names, values, strict=False))
+    if not (record := name_record(text, named_values, job.estimate)):
         return task, ""
-    texts = get_model_text(job), task.model_text
-    is_same_model = await run_in_background(
-        lambda: parse_model(texts[0]) == parse_model(texts[1]), call.caller.name
-    )
     reason = _find_blocking_reason(call, job, use, is_extension)
-    if not (is_same_model or is_extension or reason):
-        return await _attach_variant_base(call, task, job, constraints)
-    if not (is_same_model and constraints == job.submission.constraints):
+    if not (reason or _has_same_columns(call, job)):
         reason = "the data dictionary has changed its columns"
     if not reason:
-        return msgspec.structs.replace(task, base_record=job.estimate.record), job.job_id
+        changed_count = call.service.state.jobs.count_changes_since(job, call.service.get_time_ms())
+        is_recent = changed_count <= _MAX_JOINED_FRACTION * job.population.eligible_count
+        if reused := await run_in_background(
+            lambda: _reuse_record(task, text, record, is_extension, is_recent), call.caller.name
+        ):
+            return reused, get_parent_id(job)
+        reason = "the data dictionary has changed its columns"
     if is_extension:
         raise HttpError(
             HttpErrorCode.BAD_REQUEST,
@@ -70,30 +70,32 @@ async def attach_record(
     return task, ""
 
 
-async def _attach_variant_base(
-    call: Call, task: FitTask, job: Job, constraints: tuple[ColumnDefinition, ...]
-) -> tuple[Task, str]:
-    """A restriction of job's model is fitted from the differences to its scores."""
-    state, estimate, text = call.service.state, job.estimate, get_model_text(job)
-    assert estimate
-    changed_count = state.jobs.count_changes_since(job, call.service.get_time_ms())
-    earlier = job.submission.constraints
-    if (
-        changed_count <= _MAX_JOINED_FRACTION * job.population.eligible_count
-        and set(constraints) <= set(earlier)
-        and all(state.dictionary and state.dictionary.find_column(x.name) for x in earlier)
-        and select_constraints(job.submission.column_names, state.dictionary) == earlier
-        and await run_in_background(lambda: can_fit_variant(task, text, estimate), call.caller.name)
-    ):
-        return create_variant_task(task, text, estimate), job.job_id
-    return task, ""
+def _reuse_record(
+    task: FitTask, earlier_text: str, record: bytes, is_extension: bool, is_recent: bool
+) -> FitTask | None:
+    """earlier_text is the model of the job that holds record, which another fit may have made."""
+    model = parse_model(task.model_text)
+    is_same_model = model == parse_model(earlier_text)
+    if is_extension and not is_same_model:
+        return None
+    if model == parse_model(get_record_source(record).model_text):
+        return continue_task(task, record)
+    return create_variant_task(task, record, is_same_model) if is_same_model or is_recent else None
+
+
+def _has_same_columns(call: Call, job: Job) -> bool:
+    """Return whether the dictionary still defines the columns of job as it did."""
+    dictionary, earlier = call.service.state.dictionary, job.submission.constraints
+    if not all(dictionary and dictionary.find_column(x.name) for x in earlier):
+        return False
+    return select_constraints(job.submission.column_names, dictionary) == earlier
 
 
 def _find_blocking_reason(call: Call, job: Job, use: DataUse, is_extension: bool) -> str:
     if _identify_use(use) != _identify_use(job.use):
         return "its sums were released for another purpose, institution or sample"
     service, population = call.service, job.population
-    member_count = service.forecast_cohort(job.use, 1, job.job_id).consenting_count
+    member_count = service.forecast_cohort(job.use, 1, get_parent_id(job)).consenting_count
     changed_count = service.state.jobs.count_changes_since(job, service.get_time_ms())
     if changed_count > population.eligible_count - member_count:
         return "nodes have imported other diaries since"
