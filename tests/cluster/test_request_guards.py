@@ -21,7 +21,7 @@ from choiceledger.ledger.entries import Rule
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import Credentials
-from choiceledger.transport.listener import HANDSHAKE_TIMEOUT_SECONDS
+from choiceledger.transport.handshake_scheduler import HANDSHAKE_TIMEOUT_SECONDS
 from tests.cluster.actions import sign_revocation
 from tests.cluster.harness import TIMEOUT_SECONDS
 

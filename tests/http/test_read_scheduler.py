@@ -2,7 +2,7 @@ import asyncio
 
 from choiceledger.operator.http.limits.admission import RequestClass
 from choiceledger.operator.http.limits.read_scheduler import ReadScheduler
-from choiceledger.transport.listener import DEDICATED_BATCH_SIZE
+from choiceledger.transport.handshake_scheduler import DEDICATED_LIMITS
 
 READ_COUNT, ITERATION_COUNT = 1000, 40
 
@@ -37,7 +37,7 @@ def test_revocation_overtakes_a_backlog_of_reads():
 
 
 def test_reads_continue_at_a_lower_rate_than_queued_handshakes():
-    assert 1 < count_reads_before_revocation(True) / ITERATION_COUNT < DEDICATED_BATCH_SIZE
+    assert 1 < count_reads_before_revocation(True) / ITERATION_COUNT < DEDICATED_LIMITS.batch_size
 
 
 def test_only_first_reads_of_connections_are_limited_to_one_per_iteration():

@@ -22,6 +22,7 @@ from choiceledger.transport.addresses import AddressError
 from choiceledger.transport.addresses import parse_address as parse_address
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.decoding import DECODE_ERRORS
+from choiceledger.transport.handshake_scheduler import HANDSHAKE_TIMEOUT_SECONDS
 from choiceledger.transport.identity import (
     CredentialError,
     Identity,
@@ -29,12 +30,7 @@ from choiceledger.transport.identity import (
     read_expiry_time,
     read_identity,
 )
-from choiceledger.transport.listener import (
-    HANDSHAKE_TIMEOUT_SECONDS,
-    SHUTDOWN_TIMEOUT_SECONDS,
-    TlsListener,
-    listen_for_tls,
-)
+from choiceledger.transport.listener import SHUTDOWN_TIMEOUT_SECONDS, TlsListener, listen_for_tls
 
 MAX_FRAME_BYTES = 16 * 2**20
 # The log of an earlier release may hold a larger entry, which operators must copy.
