@@ -44,6 +44,8 @@ class Tuning:
     search_unit_count: float = 0.5
     min_signal_ratio: float = 3.0
     max_log_change: float = 1.0
+    # That prior's mean toward zero, in its standard deviations, per unit of a coefficient.
+    prior_reversion: float = 0.8
     # The root mean square eigenvalue of the noise in the first layer of the whitened Hessian.
     search_hessian_error: float = 0.2
     # The most that the most extreme detected resident may lose by a step, per trip, to first order.

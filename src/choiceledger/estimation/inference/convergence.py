@@ -25,6 +25,8 @@ _MAX_STEP_ERRORS = 3
 _MAX_VARIANCE_RATIO, _MAX_STRAIGHT_ERROR = 8.0, 0.2
 # The logarithm of the factor by which the curvature may fall along the path in a chart.
 _MAX_CHART_CURVATURE_LOSS = 2.5
+# Above this, an undetermined coefficient of a rare choice has most of another's variance.
+_MAX_RARE_CORRELATION = 0.5**0.5
 
 
 @dataclass(frozen=True)
@@ -46,14 +48,16 @@ def check_convergence(
     is_flat |= inference.sampling_errors**2 + inference.noise_errors**2 > unit_variances
     # No basis follows a longer ridge, so the curvature along it is noise.
     is_flat |= unit_variances > (MAX_AXIS_LENGTH * scales.units) ** 2
-    is_undetermined = (
-        is_flat | _find_unresolved(inference.derivatives, has_held_nest) | is_separated
-    )
-    is_undetermined |= _find_diverging(scales, inference)
+    is_unresolved = _find_unresolved(inference.derivatives, has_held_nest)
+    is_undetermined = is_flat | is_unresolved | is_separated | _find_diverging(scales, inference)
     is_undetermined |= _find_misscaled(scales, inference.derivatives, is_undetermined)
     # An undetermined parameter may be any number of standard errors off, and takes others with it.
     roots = basis.axes @ hessian.vectors / np.sqrt(hessian.floor_values() * unit_variances[:, None])
-    is_correlated = np.abs(roots @ roots.T) > TUNING.max_undetermined_correlation
+    # A rare choice's gradient saturates within a unit, so the step includes most of its effect.
+    is_rare_choice = is_separated | ~is_unresolved
+    is_rare_choice &= ~(scales.is_logarithmic | scales.is_nest | bool(scales.atlas))
+    limits = np.where(is_rare_choice, _MAX_RARE_CORRELATION, TUNING.max_undetermined_correlation)
+    is_correlated = np.abs(roots @ roots.T) > limits
     is_undetermined |= is_correlated @ is_undetermined
     # The step counts only as far as another measurement could follow it.
     step = np.maximum(inference.newton_point, scales.lowest_centre) - inference.derivatives.centre

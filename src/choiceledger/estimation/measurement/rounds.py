@@ -219,8 +219,10 @@ def _finish_estimation(
     ratios = yield from measure_information_ratios(session, scales, inference, is_free)
     estimate = convert_inference(session, scales, inference, is_separated, ratios)
     # A limit holds only if the other parameters are known.
-    if limits and estimate.standard_errors.count(None) == is_separated.sum():
-        estimate = replace_intervals(estimate, limits)
+    is_failed = np.array([error is None for error in estimate.standard_errors])
+    is_expected = is_separated | scales.is_nest | np.isin(range(len(is_failed)), [*limits])
+    if is_expected[is_failed].all():
+        estimate = replace_intervals(estimate, {x: y for x, y in limits.items() if is_failed[x]})
     estimation.estimate, estimation.information_ratios = estimate, ratios
 
 
@@ -362,7 +364,7 @@ def _choose_next_point(
     lowest = scales.compute_lowest_move(centre)
     gradient = matrix @ basis.convert_step(inference.point - centre)
     covariance = derivatives.score_axes @ derivatives.score.covariance @ derivatives.score_axes.T
-    gradient = shrink_gradient(scales, basis, matrix, gradient, covariance)
+    gradient = shrink_gradient(scales, basis, matrix, gradient, covariance, centre)
     lower, upper = np.where(is_separated, 0, [lowest - centre, scales.upper - centre])
     step = solve_newton_step(basis, matrix, gradient, lower, upper)
     noise = TUNING.noise_step_ratio * math.sqrt(derivatives.score.variance)
@@ -398,7 +400,7 @@ def _whiten_scores(scales: Scales, derivatives: PooledDerivatives, power: float)
     whitening the Hessian in full would oscillate.
     """
     basis, hessian = derivatives.basis, derivatives.negative_hessian
-    ridge = compute_whitening_ridge(scales, basis, hessian)
+    ridge = compute_whitening_ridge(scales, derivatives.centre, basis, hessian)
     axes, _ = whiten_axes(basis, hessian, ridge, power)
     covariance = derivatives.score_covariance + derivatives.compute_tail_products()[0]
     basis = replace(basis, max_score_norm=derivatives.score.max_norm)

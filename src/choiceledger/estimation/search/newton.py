@@ -18,6 +18,8 @@ MAX_AXIS_LENGTH = 1e4
 _JITTER = 1e-14
 # The curvature of a typical trip along its attribute's parameter, per squared unit.
 _TRIP_CURVATURE = 0.6
+# In units. A larger coefficient may saturate the probabilities, which only a long axis shows.
+_MAX_MODERATE_SIZE = 3.0
 
 
 def solve_newton_step(
@@ -85,15 +87,19 @@ def compute_step_penalty(
 
 
 def compute_whitening_ridge(
-    scales: Scales, basis: WhiteningBasis, hessian: MatrixEstimate
+    scales: Scales, centre: FloatArray, basis: WhiteningBasis, hessian: MatrixEstimate
 ) -> FloatArray:
-    """Return a ridge that keeps the axes of rare attributes short.
+    """Return a ridge that keeps the axes of rare attributes and of rare choices short.
 
     On a longer axis their few holders would move to layers that noise hides. The curvature would
     seem to have fallen, and every round would lengthen the axis again.
     """
     holder_curvature = max(_TRIP_CURVATURE * scales.trip_count / scales.active_fraction, 1)
-    floors = scales.is_rare * TUNING.min_holder_ratio * hessian.unit_noise * holder_curvature
+    # The residents who make a rare choice mostly make it once.
+    is_linear = ~(scales.is_logarithmic | scales.is_nest) & (scales.atlas is None)
+    is_moderate = is_linear & (np.abs(centre) < _MAX_MODERATE_SIZE * scales.units)
+    curvatures = np.where(scales.is_rare, holder_curvature, is_moderate / 2)
+    floors = TUNING.min_holder_ratio * hessian.unit_noise * curvatures
     return compute_diagonal_ridge(scales, basis, hessian.floor_matrix(), floors)
 
 

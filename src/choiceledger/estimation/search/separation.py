@@ -34,6 +34,8 @@ _MAX_OPEN_ERROR = 0.35
 # The query for one-sided intervals: its part of the remaining budget, the steps of each parameter's
 # path toward zero, and the chance that noise passes for a loss at any of them.
 _LIMIT_QUERY_SHARE, _PATH_STEP_COUNT, _LIMIT_LEVEL = 1 / 3, 6, 0.025
+# In units. A shorter path continues beyond zero, to where a rare choice has become likely.
+_MIN_PATH_LENGTH = 4.0
 
 
 def find_separated_parameters(
@@ -73,29 +75,39 @@ def find_separated_parameters(
     is_single = is_unopposed & ~is_joint
     is_separated = np.asarray(steps[is_single if is_single.any() else is_unopposed].any(axis=0))
     # Parameters that diverge together have no limits of their own, and an atlas changes the units.
-    if is_single.any() and session.remaining_step_count > reserved_step_count and not session.atlas:
-        return is_separated, (yield from _measure_finite_limits(session, scales, is_separated))
-    return is_separated, {}
+    is_limited = is_separated & is_single.any()
+    # A parameter that is still this uncertain may fail the convergence test.
+    is_flat = inference.conditional_errors > 3 / 4 * TUNING.max_conditional_error * scales.units
+    is_flat &= ~(is_separated | scales.is_logarithmic | scales.is_nest) & scales.is_scale_known
+    is_limited |= is_flat
+    if session.remaining_step_count <= reserved_step_count or session.atlas or not is_limited.any():
+        return is_separated, {}
+    # The remaining rounds may still determine a flat parameter, so they keep more of the budget.
+    fraction = _LIMIT_QUERY_SHARE / (1 if is_single.any() else 3)
+    return is_separated, (yield from _measure_finite_limits(session, scales, is_limited, fraction))
 
 
 def _measure_finite_limits(
-    session: FitSession, scales: Scales, is_separated: Mask
+    session: FitSession, scales: Scales, is_limited: Mask, fraction: float
 ) -> Procedure[Limits]:
     """Return one-sided intervals, each with the other parameters held.
 
     The likelihood is concave, so its maximum lies before a step toward zero that clearly loses.
     """
-    indices = np.flatnonzero(is_separated)[: (CANDIDATE_COUNT - 1) // _PATH_STEP_COUNT]
+    indices = np.flatnonzero(is_limited)[: (CANDIDATE_COUNT - 1) // _PATH_STEP_COUNT]
     values, fractions = session.incumbent[indices], np.linspace(0, 1, _PATH_STEP_COUNT + 1)[1:]
-    ends = np.clip(0, scales.lower[indices], scales.upper[indices])
+    distances = np.maximum(np.abs(values), _MIN_PATH_LENGTH * scales.units[indices])
+    ends = np.clip(
+        values - np.copysign(distances, values), scales.lower[indices], scales.upper[indices]
+    )
     paths = values[:, None] + np.outer(ends - values, fractions)
-    changes = np.zeros((*paths.shape, len(is_separated)))
+    changes = np.zeros((*paths.shape, len(is_limited)))
     changes[np.arange(len(indices)), :, indices] = paths - values[:, None]
-    changes = np.resize(changes, (CANDIDATE_COUNT - 1, len(is_separated)))
+    changes = np.resize(changes, (CANDIDATE_COUNT - 1, len(is_limited)))
     # The spare candidates only complete the iteration.
     changes[paths.size :] *= np.linspace(0.99, 0.9, len(changes) - paths.size)[:, None]
     lengths = np.abs(ends - values) / (_PATH_STEP_COUNT * scales.units[indices])
-    share = _LIMIT_QUERY_SHARE * session.remaining_fraction
+    share = fraction * session.remaining_fraction
     block = Block("slopes", paths.size, math.sqrt(_PATH_STEP_COUNT), share)
     statistic = FitStatistic((block,), step_lengths=tuple(lengths.tolist()))
     releases, _ = yield from session.run_query(statistic, session.incumbent + changes)

@@ -17,6 +17,10 @@ from choiceledger.queries.radial_code import FloatArray
 
 # A change of a nest parameter that alters the curvature as much as a unit of a coefficient does.
 _NEST_UNIT = 0.3
+# In units. The mean of a move's prior grows with a coefficient only up to this size.
+_MAX_POSITION = 2.0
+# Per squared unit. That mean fades for a coefficient that more residents inform.
+_RARE_CURVATURE = 0.15
 
 
 def compute_unit_scaling_matrix(
@@ -34,6 +38,7 @@ def shrink_gradient(
     negative_hessian: FloatArray,
     gradient: FloatArray,
     covariance: FloatArray,
+    centre: FloatArray,
     unit_count: float = 1.0,
     min_signal_ratio: float = np.inf,
 ) -> FloatArray:
@@ -42,6 +47,9 @@ def shrink_gradient(
     The prior step changes each parameter by about unit_count units, so that noise alone cannot take
     a weakly determined one to where its curvature is different. Its whitened length is the measured
     one, but its square is at least min_signal_ratio times that of the noise.
+
+    The prior's mean reverts toward zero. Farther from zero, the scores of a rare choice are fewer
+    and larger, so clipping shortens them and their noise grows (journal/rare-choices.md).
     """
     inverse, size = np.linalg.inv(negative_hessian), len(gradient)
     precision = np.linalg.inv(covariance)
@@ -49,6 +57,12 @@ def shrink_gradient(
     changes = compute_unit_scaling_matrix(scales, basis, negative_hessian) @ inverse / unit_count
     prior_precision = inverse * np.vdot(precision, negative_hessian) / (size * signal_ratio)
     prior_precision += changes.T @ changes
+    is_linear = ~(scales.is_logarithmic | scales.is_nest)
+    is_linear[scales.atlas.indices if scales.atlas else []] = False
+    positions = np.clip(is_linear * centre / scales.units, -_MAX_POSITION, _MAX_POSITION)
+    curvatures = basis.compute_diagonal(negative_hessian) * scales.units**2
+    positions /= 1 + (curvatures / _RARE_CURVATURE) ** 2
+    gradient = gradient - covariance @ changes.T @ (TUNING.prior_reversion * positions)
     return np.linalg.solve(np.eye(size) + covariance @ prior_precision, gradient)
 
 

@@ -66,7 +66,7 @@ class Surrogate:
                 2 * previous.radii - 1
             )
         self._scales = scales = replace(scales, units=scales.units * self.radii)
-        ridge = compute_whitening_ridge(scales, measurement.basis, hessian)
+        ridge = compute_whitening_ridge(scales, measurement.centre, measurement.basis, hessian)
         # A rare choice can hide a parameter's residents just as a rare attribute does.
         floor = TUNING.min_holder_ratio * hessian.unit_noise * (scales.atlas is None)
         ridge += compute_diagonal_ridge(
@@ -207,6 +207,7 @@ class Surrogate:
             self._matrix,
             self._hessian.vectors @ self._gradient.values,
             self._hessian.compose_matrix(self._gradient.variances),
+            self.centre,
             TUNING.search_unit_count,
             TUNING.min_signal_ratio,
         )
