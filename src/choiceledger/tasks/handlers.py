@@ -108,7 +108,7 @@ class Query(msgspec.Struct, frozen=True, omit_defaults=True, tag="analysis/2"):
     """
 
     stage: str
-    budget_fraction: float
+    budget_fraction: float = msgspec.field(name="budget_share")
     blocks: tuple[Block, ...]
     arguments: dict[str, list[float]] = {}
 
