@@ -95,3 +95,28 @@ def test_long_query_waits_for_a_lost_node_at_most_as_long_as_a_repeat_takes(is_k
     system.wait_until(
         lambda: system.list_entries(entries.QueryAbandoned), "repeat", timeout_ms - 5000, 100
     )
+
+
+@pytest.mark.parametrize(
+    ("scoring_ms", "expected_counts"), [(4000, [49, 46, 49]), (11_000, [49, 46, 46])]
+)
+def test_job_keeps_a_larger_margin_of_nodes_only_after_long_queries(
+    monkeypatch, scoring_ms, expected_counts
+):
+    monkeypatch.setattr(fixtures, "NODE_SIZES", (20,) * 50)
+    monkeypatch.setattr(fixtures, "get_residents", fixtures.get_residents.__wrapped__)
+    loaded = LoadedSystem()
+    system, loaded.default_ms = loaded.system, scoring_ms
+    system.commit_command(
+        entries.JobLimitsSet(
+            entries.JobLimits(), entries.JobLimits(search_quorum_percent=100), "administrator", 0
+        )
+    )
+    job = loaded.submit_job(2)
+    system.run_for(100)
+    for node in system.nodes[:2]:
+        node.crash()
+        node.start()
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 60_000, 100)
+    openings = system.list_entries(entries.QueryOpened)
+    assert [each.minimum_node_count for each in openings] == expected_counts

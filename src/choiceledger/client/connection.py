@@ -321,7 +321,9 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         if detail.code in _NO_EFFECT_CODES + _UNKNOWN_EFFECT_CODES:
             return _Failure(True, detail.code in _UNKNOWN_EFFECT_CODES, detail.message)
         error_type = DivergedError if detail.code == ErrorCode.DIVERGED else ApiError
-        raise error_type(detail.code, detail.message)
+        is_unknown = detail.message.startswith("no route") or "unknown field" in detail.message
+        advice = f"; if {name} runs an earlier release, finish the upgrade first" * is_unknown
+        raise error_type(detail.code, detail.message + advice)
 
 
 def create_anonymous_context(authority_path: Path) -> ssl.SSLContext:

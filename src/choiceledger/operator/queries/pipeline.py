@@ -44,6 +44,8 @@ _MAX_RESUMED_QUERY_AGE_MS = 15_000
 _TARGET_LATENCY_MS = 4000
 _TARGET_LATENCY_TIMEOUT_FRACTION = 0.25
 _MAX_DEPTH_GROWTH_FACTOR = 4
+# After a query of this length, a job keeps its margin of nodes: losing the next would cost more.
+_LONG_QUERY_MS = 10_000
 # A job is reported as paused once a query has waited for an overdue node for this long.
 _OVERDUE_REPORT_MS = 5000
 # A seal records the error that its weights leave, so older ones cost only a little width.
@@ -360,8 +362,9 @@ class QueryPipeline:
             run.shares.announce_seal(seal)
             run.is_sealing, run.sums = True, None
             self._silent_indices = silent_indices
-            self._undersized_query_count = self._node_shortage_count = 0
-            latency_ms = time_ms - query.entry.time_ms
+            self._undersized_query_count, latency_ms = 0, time_ms - query.entry.time_ms
+            if latency_ms < _LONG_QUERY_MS:
+                self._node_shortage_count = 0
             self._target_depth = choose_depth(run.depth, latency_ms, job.submission.timeout_ms)
             return True
         self._abandon_queries(query, reason)
