@@ -74,7 +74,7 @@ class LedgerHistory:
             entries.ResidentsEnrolled(
                 resident_ids,
                 tuple(map(bytes, keys)),
-                self._generator.choice(len(RULES), RESIDENTS_PER_NODE, p=RULE_SHARES).tolist(),
+                self._generator.choice(len(RULES), len(resident_ids), p=RULE_SHARES).tolist(),
                 RULES,
                 [convert_epsilon_to_rho_units(r.epsilon_allowance, DEFAULT_DELTA) for r in RULES],
             ),

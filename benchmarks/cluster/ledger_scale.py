@@ -249,7 +249,7 @@ def replay(path):
 def audit(path):
     """The estimate for 2,000 fits extrapolates from the file's 17."""
     with path.open("rb") as file:
-        hash_ms, audited = measure_milliseconds(Replay, file)
+        hash_ms, audited = measure_milliseconds(Replay, file, None, False)
         log = audited.apply_entries()
         enrolment = itertools.takewhile(lambda x: not isinstance(x, entries.JobSubmitted), log)
         enrolment_ms, _ = measure_milliseconds(sum, (1 for _ in enrolment))

@@ -12,7 +12,7 @@ from choiceledger.transport.identity import Role
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 RESIDENTS_PER_NODE = 200
-_STALL_TIMEOUT_SECONDS = 120
+_STALL_TIMEOUT_SECONDS = 300
 
 
 def time_command(workspace, *arguments):
@@ -31,10 +31,10 @@ def start_benchmark(workspace, module, *arguments, **options):
     return subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY, env=environment, **options)
 
 
-def create_scripted_cluster(workspace, node_count, relay_count=None):
+def create_scripted_cluster(workspace, node_count, relay_count=None, node_size=RESIDENTS_PER_NODE):
     """Found a consortium of 5 operators for scripted nodes. Nothing is started."""
     operators, relay_addresses = allocate_addresses(5, node_count)
-    workload = Workload("", node_count * RESIDENTS_PER_NODE)
+    workload = Workload("", node_count * node_size)
     directory = workspace.directory / "cluster"
     return create_cluster(directory, workload, operators, relay_addresses[:relay_count], [])
 
@@ -43,10 +43,11 @@ def start_servers(workspace, cluster):
     time_command(workspace, "local", "start", cluster.directory, *cluster.processes)
 
 
-def start_scripted_nodes(workspace, cluster, process_count):
+def start_scripted_nodes(workspace, cluster, process_count, node_size=RESIDENTS_PER_NODE):
     """Return the nodes' parent process, and the seconds until every resident was enrolled."""
-    node_count = cluster.workload.resident_count // RESIDENTS_PER_NODE
+    node_count = cluster.workload.resident_count // node_size
     arguments = [cluster.directory, 0, node_count, "--processes", process_count]
+    arguments += ["--residents-per-node", node_size]
     start_time = time.monotonic()
     with cluster.get_log_path("scripted-nodes").open("ab") as log:
         process = start_benchmark(workspace, "scripted_nodes", *arguments, stderr=log)

@@ -10,6 +10,7 @@ import json
 import os
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -23,7 +24,7 @@ from benchmarks.cluster.latencies import summarize_milliseconds
 from benchmarks.cluster.relay_topology import choose_epsilon, start_revocations, wait_for_step
 from benchmarks.cluster.scripted_nodes import COLUMN_NAMES
 from choiceledger.client.client import Client
-from choiceledger.consortium import LEDGER_FILE_NAME
+from choiceledger.consortium import LEDGER_FILE_NAME, Consortium
 from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME
@@ -35,6 +36,8 @@ from choiceledger.transport.identity import Role
 OPERATOR_CORE_COUNT, NODE_CORE_COUNT, CLIENT_CORE_COUNT = 4, 6, 6
 READER_PROCESS_COUNT = 4
 WARMUP_STEP_COUNT = 5
+MEMORY_INTERVAL_SECONDS = 0.5
+node_size_option = click.option("--node-size", default=local_clusters.RESIDENTS_PER_NODE)
 
 
 def extend_model(model_text, parameter_count):
@@ -51,7 +54,7 @@ def extend_model(model_text, parameter_count):
 class LoadedCluster:
     """Each load prints one line of JSON."""
 
-    def __init__(self, workspace, cluster, client, seconds):
+    def __init__(self, workspace, cluster, client, seconds, node_size):
         self._workspace, self._cluster, self._client = workspace, cluster, client
         self._seconds = seconds
         self._cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
@@ -65,7 +68,7 @@ class LoadedCluster:
             }
             self._process_kinds |= {parent: "consensus", **kinds}
             self._assign_cores(OPERATOR_CORE_COUNT, [each.pid for each in (parent, *kinds)])
-        nodes, _ = local_clusters.start_scripted_nodes(workspace, cluster, process_count=4)
+        nodes, _ = local_clusters.start_scripted_nodes(workspace, cluster, 4, node_size)
         relays = local_clusters.find_processes(cluster, "relay").values()
         self._process_kinds |= dict.fromkeys(psutil.Process(nodes.pid).children(), "node")
         self._process_kinds |= dict.fromkeys(relays, "relay")
@@ -105,24 +108,39 @@ class LoadedCluster:
         with self._measure_operators(f"connections={connection_count}", commands):
             time.sleep(self._seconds)
 
-    def measure_jobs(self, job_count):
-        """Keep job_count fits of 128 parameters running."""
-        client, model_text = self._client, extend_model(PRESETS["metro"].model_text, 128)
-        options = ["--started-jobs", job_count, "--config", self._cluster.config_path]
-        local_clusters.time_command(self._workspace, "consortium", "limits", *options)
-        jobs = [client.submit_fit(model_text, purpose=DEMO_PURPOSE, epsilon=4.0)]
-        wait_for_step(client, jobs[0], WARMUP_STEP_COUNT)  # The nodes compile their kernels.
+    def measure_small_jobs(self, job_count):
+        self.measure_jobs(job_count, parameter_count=40)
+
+    def measure_jobs(self, job_count, parameter_count=128):
+        """Keep job_count fits running, each of its own institution."""
+        model_text = extend_model(PRESETS["metro"].model_text, parameter_count)
+        clients = [self._connect_lab(f"lab-{parameter_count}-{x}") for x in range(job_count)]
+        options = {
+            "purpose": DEMO_PURPOSE,
+            "epsilon": min(1.6e6 / self._cluster.workload.resident_count, 4.0),
+        }
+        jobs = [clients[0].submit_fit(model_text, **options), *[None] * (job_count - 1)]
+        wait_for_step(clients[0], jobs[0], WARMUP_STEP_COUNT)  # The nodes compile their kernels.
+        step_counts = {}
         with self._measure_operators(f"jobs={job_count}", []) as result:
             deadline = time.monotonic() + self._seconds
             while time.monotonic() < deadline:
-                for _ in range(job_count - sum(job.is_active for job in jobs)):
-                    jobs.append(client.submit_fit(model_text, purpose=DEMO_PURPOSE, epsilon=4.0))
+                for index, (client, job) in enumerate(zip(clients, jobs, strict=True)):
+                    if not (job and job.is_active):
+                        job = client.submit_fit(model_text, **options)
+                    job = jobs[index] = client.get_job(job.job_id)
+                    assert job.state != "failed", job.reason
+                    step_counts[job.job_id] = job.step
                 time.sleep(0.5)
-                jobs = [client.get_job(job.job_id) for job in jobs]
-            assert not [job.reason for job in jobs if job.state == "failed"]
-            result |= {"job_count": len(jobs), "step_count": sum(job.step for job in jobs)}
-        for job in jobs:
+            result |= {"job_count": len(step_counts), "step_count": sum(step_counts.values())}
+        for client, job in zip(clients, jobs, strict=True):
             client.cancel(job.job_id)
+
+    def _connect_lab(self, name):
+        directory = self._workspace.directory / name
+        consortium = Consortium.load(self._cluster.directory / "consortium")
+        consortium.issue_credentials(Role.RESEARCHER, name, directory, institution=name)
+        return Client(directory / "client.toml", progress=False)
 
     @contextlib.contextmanager
     def _measure_operators(self, name, reader_commands):
@@ -144,7 +162,9 @@ class LoadedCluster:
             reader.stdin.close()
         election_count, result = self._count_elections(), {"name": name}
         cpu_seconds, start_time = self._read_cpu_seconds(), time.monotonic()
-        yield result
+        with self._sample_memory() as peaks_mib:
+            yield result
+        result["peak_operator_mib"] = max(peaks_mib)
         cores = (self._read_cpu_seconds() - cpu_seconds) / (time.monotonic() - start_time)
         result["revocations"] = json.loads(revocations.communicate()[0])
         assert not any(reader.wait() for reader in readers), "a reader failed"
@@ -158,6 +178,26 @@ class LoadedCluster:
         result["node_cores"] = round(node_cores, 2)
         result["election_count"] = self._count_elections() - election_count
         click.echo(json.dumps({**result, "load": round(os.getloadavg()[0], 1)}))
+
+    @contextlib.contextmanager
+    def _sample_memory(self):
+        """Yield a list of samples of the leader's proportional set size, children included."""
+        parents = local_clusters.find_processes(self._cluster, "operator")
+        leader, has_ended = (
+            parents[local_clusters.find_leader(self._cluster).name],
+            threading.Event(),
+        )
+        samples_mib = [0]
+
+        def append_samples():
+            while not has_ended.wait(MEMORY_INTERVAL_SECONDS):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    processes = leader, *leader.children()
+                    samples_mib.append(sum(x.memory_full_info().pss for x in processes) >> 20)
+
+        threading.Thread(target=append_samples, daemon=True).start()
+        yield samples_mib
+        has_ended.set()
 
     def _assign_cores(self, core_count, pids):
         """The processes that pids start later inherit the cores."""
@@ -183,11 +223,13 @@ def main():
 @click.argument("directory", type=click.Path(path_type=Path))
 @click.option("--residents", "resident_count", default=400_000)
 @click.option("--jobs", "job_count", default=2000)
-def create_consortium(directory, resident_count, job_count):
+@node_size_option
+def create_consortium(directory, resident_count, job_count, node_size):
     """Write a stopped consortium whose ended jobs had one query each. The default takes 2 GB."""
-    node_size = local_clusters.RESIDENTS_PER_NODE
     with open_workspace() as workspace:
-        cluster = local_clusters.create_scripted_cluster(workspace, resident_count // node_size)
+        cluster = local_clusters.create_scripted_cluster(
+            workspace, resident_count // node_size, node_size=node_size
+        )
         name, *other_names = (each.name for each in cluster.select_processes(Role.OPERATOR))
         history, source = (
             ledger_history.LedgerHistory(cluster, name),
@@ -210,7 +252,8 @@ def create_consortium(directory, resident_count, job_count):
 @click.argument("directory", type=click.Path(exists=True, path_type=Path))
 @click.argument("loads", nargs=-1)
 @click.option("--seconds", default=15.0)
-def run_loads(directory, loads, seconds):
+@node_size_option
+def run_loads(directory, loads, seconds, node_size):
     """Put LOADS on a copy of DIRECTORY. The default is reads=10000 connections=200 jobs=16."""
     with open_workspace() as workspace:
         cluster = Cluster.load(shutil.copytree(directory, workspace.directory / "cluster"))
@@ -218,7 +261,7 @@ def run_loads(directory, loads, seconds):
             with path.open("rb") as file:  # Writing the copy back would delay the first commits.
                 os.fsync(file)
         with Client(cluster.config_path, progress=False) as client:
-            loaded_cluster = LoadedCluster(workspace, cluster, client, seconds)
+            loaded_cluster = LoadedCluster(workspace, cluster, client, seconds, node_size)
             for load in loads or ("reads=10000", "connections=200", "jobs=16"):
                 name, _, size = load.partition("=")
                 getattr(loaded_cluster, f"measure_{name}")(int(size))

@@ -17,7 +17,6 @@ import numpy as np
 
 from benchmarks.cluster import local_clusters
 from benchmarks.cluster.latencies import summarize_milliseconds
-from benchmarks.cluster.scripted_nodes import SIGNING_RESIDENT_COUNT
 from choiceledger.base.runtime import run_process
 from choiceledger.client.client import Client
 from choiceledger.operator.runtime.process import run_operator
@@ -49,7 +48,7 @@ def start_direct_servers(workspace, cluster):
 
 def start_revocations(workspace, cluster, seconds):
     arguments = ["revocations", cluster.config_path, "--per-hour", 3600 * REVOCATIONS_PER_SECOND]
-    arguments += ["--seconds", seconds, "--resident-count", SIGNING_RESIDENT_COUNT]
+    arguments += ["--seconds", seconds, "--resident-count", cluster.workload.resident_count]
     return local_clusters.start_benchmark(
         workspace, "client_load", *arguments, stdout=subprocess.PIPE
     )

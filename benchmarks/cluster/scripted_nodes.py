@@ -45,17 +45,13 @@ from choiceledger.transport.mirrors import MirrorClient
 NODES_PER_RELAY = 125
 # A process with more nodes yields its core to the servers.
 _MAX_UNTHROTTLED_NODE_COUNT = 20
-# Deriving a key pair is slow, so only the first residents can sign a revocation.
-SIGNING_RESIDENT_COUNT = 2000
 COLUMN_NAMES = tuple(parse_model(PRESETS["metro"].model_text).column_names)
 decode_message = msgspec.msgpack.Decoder(RelayToNode).decode
 
 
 def create_resident(index, secret):
     resident_id = f"r{index:07d}"
-    public_key = seed = derive_resident_seed(secret, resident_id)
-    if index < SIGNING_RESIDENT_COUNT:
-        public_key = bytes(SigningKey(seed).verify_key)
+    public_key = bytes(SigningKey(derive_resident_seed(secret, resident_id)).verify_key)
     return StoredResident(resident_id, public_key, (DEMO_PURPOSE,), 100.0)
 
 
