@@ -66,7 +66,7 @@ logger = logging.getLogger(__name__)
 
 _TOO_NOISY = "too noisy to interpret: {}"
 # A budget that rises by this factor measures the scales again. They may take this share of it.
-_RESCALING_RATIO, _MAX_SCALING_SHARE = 4, 1 / 6
+_RESCALING_RATIO, _MAX_SCALING_BUDGET_FRACTION = 4, 1 / 6
 # A continued fit that is precise enough already spends this fraction of its earlier cost. For that
 # and its last move, the earlier cost counts as at most this multiple of a new fit's first budget.
 _MIN_CONTINUATION_FRACTION, _MAX_FINAL_RATIO = 0.06, 4
@@ -129,7 +129,7 @@ def _measure_funded_scales(session: FitSession, task: FitTask) -> Procedure[Scal
         is_hidden = is_first and not scales.is_scale_known[scales.is_rare].all()
         session.set_budget(max(units, is_hidden * 2 * _RESCALING_RATIO * old_units))
         if session.context.rho_units < _RESCALING_RATIO * old_units:
-            session.set_budget(max(units, session.spent_units / _MAX_SCALING_SHARE))
+            session.set_budget(max(units, session.spent_units / _MAX_SCALING_BUDGET_FRACTION))
             return scales
         is_first = False
 

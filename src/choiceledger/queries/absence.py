@@ -20,9 +20,9 @@ from choiceledger.queries.radial_code import FloatArray
 
 REPLICATE_COUNT = 16
 # Of an analysis's block, or of a fit's budget. The rest gets 2.6% more noise.
-REPLICATE_SHARE = 0.05
+REPLICATE_BUDGET_FRACTION = 0.05
 # Of a fit's budget in a small consortium, where they only compare its large nodes.
-COMPARISON_SHARE = 0.02
+COMPARISON_BUDGET_FRACTION = 0.02
 # The replicates' clip bound, over the residents' root-mean-square norm.
 REPLICATE_BOUND_RATIO = 1.5
 REPLICATE_KNOT_RATIO = 3.0

@@ -14,10 +14,10 @@ import numpy as np
 from choiceledger.privacy.clipping import FactoredVectors, ResidentVectors, clear_values
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.absence import (
-    COMPARISON_SHARE,
+    COMPARISON_BUDGET_FRACTION,
+    REPLICATE_BUDGET_FRACTION,
     REPLICATE_COUNT,
     REPLICATE_KNOT_RATIO,
-    REPLICATE_SHARE,
     NodeAbsence,
     Replicates,
     Weighting,
@@ -111,7 +111,7 @@ def count_words(blocks: Sequence[Block]) -> int:
 
 
 def add_replicates(
-    blocks: Sequence[Block], context: JobContext, share: float = REPLICATE_SHARE
+    blocks: Sequence[Block], context: JobContext, share: float = REPLICATE_BUDGET_FRACTION
 ) -> tuple[Block, ...]:
     """Give replicates to the blocks with a replicate_knot, where they are allowed and fit."""
     result, spare_count = list(blocks), MAX_WORD_COUNT - count_words(blocks)
@@ -126,10 +126,10 @@ def add_replicates(
 def add_fit_replicates(score: Block, context: JobContext) -> Block:
     """Give replicates to a fit's score, whose cost is a fraction of the whole budget."""
     if context.allows_replicates:
-        share = REPLICATE_SHARE / max(score.cost, 2 * REPLICATE_SHARE)
+        share = REPLICATE_BUDGET_FRACTION / max(score.cost, 2 * REPLICATE_BUDGET_FRACTION)
         return add_replicates([score], context, share)[0]
     context = replace(context, allows_replicates=context.allows_comparison)
-    share = COMPARISON_SHARE / max(score.cost, 2 * COMPARISON_SHARE)
+    share = COMPARISON_BUDGET_FRACTION / max(score.cost, 2 * COMPARISON_BUDGET_FRACTION)
     [block] = add_replicates([score], context, share)
     return msgspec.structs.replace(block, is_comparison=bool(block.replicate_share))
 

@@ -130,9 +130,9 @@ def list_curved_moves(model: Model, values: FloatArray, estimate: RestrictedEsti
                 length = min(length, 1.0)
             move = moves[index]
             relative_changes.append(move / max(length, move) if move > 0 else 0.0)
-    slope_change = max(relative_changes, default=1.0 if model.nonlinear_names else 0.0)
+    gradient_change = max(relative_changes, default=1.0 if model.nonlinear_names else 0.0)
     errors = np.sqrt(np.abs(np.diag(estimate.covariance)))
-    is_far = (errors > 0) & (moves * slope_change > _MAX_CURVATURE_ERROR * errors)
+    is_far = (errors > 0) & (moves * gradient_change > _MAX_CURVATURE_ERROR * errors)
     names = ", ".join(model.parameter_names[index] for index in np.flatnonzero(is_far))
     reason = f"the restrictions move {names} too far along a curved ridge for accurate estimates"
     return [reason] if names else []

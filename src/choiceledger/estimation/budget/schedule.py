@@ -12,7 +12,7 @@ from choiceledger.estimation.inference.information import (
     count_information_iterations,
 )
 from choiceledger.estimation.measurement.basis import create_score_block
-from choiceledger.estimation.search.separation import SEPARATION_QUERY_SHARES
+from choiceledger.estimation.search.separation import SEPARATION_BUDGET_FRACTIONS
 from choiceledger.estimation.session import FitSession
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
@@ -32,7 +32,7 @@ _MAX_OVERHEAD_RATIO = 4
 
 def count_estimation_iterations(session: FitSession) -> int:
     """Return the most iterations that the estimation and the last move can need."""
-    test_count = len(SEPARATION_QUERY_SHARES) + count_information_iterations(session)
+    test_count = len(SEPARATION_BUDGET_FRACTIONS) + count_information_iterations(session)
     return TUNING.estimation_round_count + test_count + LAST_MOVE_ATTEMPT_COUNT
 
 
@@ -104,7 +104,7 @@ class EstimationSchedule:
             return [1]
         spare_count = session.remaining_step_count - self.reserved_step_count
         spare_count -= LAST_MOVE_ATTEMPT_COUNT - 1
-        spare_count -= 0 if self.is_last_round else len(SEPARATION_QUERY_SHARES)
+        spare_count -= 0 if self.is_last_round else len(SEPARATION_BUDGET_FRACTIONS)
         count = 1 + max(int(spare_count) // len(self._weights), 0)
         batches = np.array_split(range(count), math.ceil(count / MAX_QUERIES_IN_FLIGHT))
         return [len(batch) for batch in batches]

@@ -15,7 +15,7 @@ from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.intervals import INTERVAL_Z
 
 # The curvature that holds a parameter, over the curvature that it has with the others free.
-_HOLDING_CURVATURE_RATIO = 1e4
+_HOLDING_PRECISION_RATIO = 1e4
 # The ridge bends, so a parameter may change by this multiple of what the tangent predicts.
 _BEND_FACTOR = 1.25
 
@@ -68,12 +68,12 @@ def _hold_nests(scales: Scales, inference: Inference, is_held: Mask) -> Inferenc
     noise_variances = np.diag(covariance - sampling_covariance).clip(0, inference.noise_errors**2)
     shifts = slopes * distances * _BEND_FACTOR / INTERVAL_Z
     covariance += shifts @ shifts.T
-    holding_curvature = _HOLDING_CURVATURE_RATIO * held_axes.T @ precision @ held_axes
+    holding_precision = _HOLDING_PRECISION_RATIO * held_axes.T @ precision @ held_axes
     sampling_covariance[is_held] = sampling_covariance[:, is_held] = 0
     return replace(
         inference,
         derivatives=replace(
-            inference.derivatives, negative_hessian=hessian.add_matrix(holding_curvature)
+            inference.derivatives, negative_hessian=hessian.add_matrix(holding_precision)
         ),
         is_at_bound=inference.is_at_bound | is_held,
         covariance=covariance,

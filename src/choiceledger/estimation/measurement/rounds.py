@@ -293,8 +293,10 @@ def _estimate_diary_length(scales: Scales, derivatives: PooledDerivatives) -> fl
     The scaling's count is too low if few residents have trips. One trip adds at most about a half
     to the curvature per squared unit.
     """
-    curvatures = derivatives.basis.compute_diagonal(derivatives.negative_hessian.floor_matrix())
-    trip_count = max(scales.trip_count, 2 * float(np.median(curvatures * scales.units**2)))
+    hessian_diagonal = derivatives.basis.compute_diagonal(
+        derivatives.negative_hessian.floor_matrix()
+    )
+    trip_count = max(scales.trip_count, 2 * float(np.median(hessian_diagonal * scales.units**2)))
     return trip_count / scales.active_fraction
 
 

@@ -20,7 +20,7 @@ from choiceledger.estimation.search.scaling import Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.queries.radial_code import FloatArray
 
-_MAX_SHARE = 0.12
+_MAX_BUDGET_FRACTION = 0.12
 # In whitened units. The inner members of a smaller term have too little effect to be charted.
 _MIN_TERM_SIZE = 0.15
 
@@ -120,7 +120,9 @@ def _search_subspace(
     inner_scales = replace(scales, coordinates=coordinates, atlas=None, **arrays)
 
     def run_search() -> Procedure[SearchResult]:
-        search = yield from search_optimum(inner, inner_scales, _MAX_SHARE, not is_refined)
+        search = yield from search_optimum(
+            inner, inner_scales, _MAX_BUDGET_FRACTION, not is_refined
+        )
         if is_refined:
             search = yield from refine_linear_search(inner, inner_scales, search)
         return search
@@ -144,8 +146,8 @@ def align_coordinates(
     session.incumbent = session.round_parameters(points[1])
     basis, units = replace(search.basis, axes=axes), scales.units.copy()
     # A change of 1 in utility has a curvature of about a quarter on each trip.
-    curvatures = basis.compute_diagonal(np.eye(len(axes)))[indices]
-    member_units = np.sqrt(scales.trip_count / 4 / curvatures)
+    hessian_diagonal = basis.compute_diagonal(np.eye(len(axes)))[indices]
+    member_units = np.sqrt(scales.trip_count / 4 / hessian_diagonal)
     grid_units = np.maximum(member_units, units[indices] * np.abs(np.diag(transform)))
     # Like a logarithm, such a coordinate changes the Hessian even if the others cancel its effect.
     is_logarithmic = scales.is_logarithmic.copy()

@@ -22,7 +22,7 @@ from choiceledger.estimation.tuning import TUNING
 from choiceledger.queries.blocks import Block
 
 # A round starts only before the fit has spent this share.
-_MAX_LINEAR_SHARE, _MAX_SHAPE_SHARE = 0.2, 0.4
+_MAX_LINEAR_BUDGET_FRACTION, _MAX_SHAPE_BUDGET_FRACTION = 0.2, 0.4
 # The whitened error, per parameter, at which a weak term can be tested.
 _LINEAR_ERROR = 0.02
 # The last move turns the tangent plane by fewer radians, and changes the terms by a smaller part.
@@ -35,7 +35,7 @@ def refine_linear_search(
     session: FitSession, scales: Scales, search: SearchResult
 ) -> Procedure[SearchResult]:
     """Run rounds until a move is as short as noise makes it."""
-    while has_spare_iterations(session) and session.spent_fraction < _MAX_LINEAR_SHARE:
+    while has_spare_iterations(session) and session.spent_fraction < _MAX_LINEAR_BUDGET_FRACTION:
         centre = search.point
         search, noise = yield from _run_round(session, scales, search, _LINEAR_ERROR)
         if search.basis.measure_distance(search.point - centre) < 3 * max(noise, _LINEAR_ERROR):
@@ -48,7 +48,7 @@ def refine_shapes(
     atlas: Atlas,
     scales: Scales,
     search: SearchResult,
-    max_share: float = _MAX_SHAPE_SHARE,
+    max_share: float = _MAX_SHAPE_BUDGET_FRACTION,
 ) -> Procedure[SearchResult]:
     """Run rounds until a move hardly turns the tangent plane."""
     is_short = False

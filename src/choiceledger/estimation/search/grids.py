@@ -22,7 +22,7 @@ _LONG_GRID_COUNT = (CANDIDATE_COUNT - 1) // LONG_GRID_LENGTH
 _MIN_NONZERO_FRACTION = 0.002
 # The cost of counting the holders of large hidden attributes, the count over its noise from which
 # their units are measured again, and the most for that (journal/bug-hidden-large-attribute.md).
-_LARGE_COUNT_SHARE, _LARGE_COUNT_Z, _MAX_LARGE_UNIT_SHARE = 0.02, 2.3, 0.2
+_LARGE_COUNT_BUDGET_FRACTION, _LARGE_COUNT_Z, _MAX_LARGE_UNIT_BUDGET_FRACTION = 0.02, 2.3, 0.2
 # A lognormal coefficient with this mu changes no utility.
 _NEGLIGIBLE_MU = -24.0
 # A trip bends a grid where the standard deviation of its utilities reaches about this: 1.15
@@ -108,8 +108,8 @@ def measure_hidden_units(
 
     share = min(compute_grid_fraction(len(indices), _MIN_NONZERO_FRACTION), TUNING.scale_fraction)
     groups = np.array_split(indices, math.ceil(len(indices) / _LONG_GRID_COUNT))
-    block = Block("has_large_attribute", 1, 1 / 2, _LARGE_COUNT_SHARE / len(groups))
-    spare_fraction, results = _MAX_LARGE_UNIT_SHARE, []
+    block = Block("has_large_attribute", 1, 1 / 2, _LARGE_COUNT_BUDGET_FRACTION / len(groups))
+    spare_fraction, results = _MAX_LARGE_UNIT_BUDGET_FRACTION, []
     for group in groups:
         stddevs, masses, releases = yield from measure_geometric_grids(
             session, group, LONG_GRID_LENGTH, share / len(groups), [block]

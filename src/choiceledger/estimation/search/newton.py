@@ -17,7 +17,7 @@ from choiceledger.queries.radial_code import FloatArray
 MAX_AXIS_LENGTH = 1e4
 _JITTER = 1e-14
 # The curvature of a typical trip along its attribute's parameter, per squared unit.
-_TRIP_CURVATURE = 0.6
+_TRIP_INFORMATION = 0.6
 # In units. A larger coefficient may saturate the probabilities, which only a long axis shows.
 _MAX_MODERATE_SIZE = 3.0
 
@@ -94,11 +94,11 @@ def compute_whitening_ridge(
     On a longer axis their few holders would move to layers that noise hides. The curvature would
     seem to have fallen, and every round would lengthen the axis again.
     """
-    holder_curvature = max(_TRIP_CURVATURE * scales.trip_count / scales.active_fraction, 1)
+    nonzero_information = max(_TRIP_INFORMATION * scales.trip_count / scales.active_fraction, 1)
     # The residents who make a rare choice mostly make it once.
     is_linear = ~(scales.is_logarithmic | scales.is_nest) & (scales.atlas is None)
     is_moderate = is_linear & (np.abs(centre) < _MAX_MODERATE_SIZE * scales.units)
-    curvatures = np.where(scales.is_rare, holder_curvature, is_moderate / 2)
+    curvatures = np.where(scales.is_rare, nonzero_information, is_moderate / 2)
     floors = TUNING.min_holder_ratio * hessian.unit_noise * curvatures
     return compute_diagonal_ridge(scales, basis, hessian.floor_matrix(), floors)
 

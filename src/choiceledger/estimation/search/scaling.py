@@ -267,9 +267,9 @@ def _measure_attributes(
     )
     share = min(max(share, TUNING.min_round_fraction / 2), TUNING.scale_fraction)
     is_deciding = compute_budget_deficit(session, trip_count=1) > 1
-    count_share = DECIDING_COUNT_SHARE if is_deciding else share * TUNING.scalar_fraction
+    count_fraction = DECIDING_COUNT_SHARE if is_deciding else share * TUNING.scalar_fraction
     blocks = [
-        Block("trip_count", 1, 1.0, count_share, SCALAR_LAYER_COUNT),
+        Block("trip_count", 1, 1.0, count_fraction, SCALAR_LAYER_COUNT),
         Block("is_active", 1, 1.0, share * TUNING.scalar_fraction),
         create_unusable_block(share * TUNING.scalar_fraction),
     ]

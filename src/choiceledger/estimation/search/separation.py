@@ -23,7 +23,7 @@ from choiceledger.queries.records import CANDIDATE_COUNT
 Limits = dict[int, tuple[float, float]]
 
 # Of the remaining budget. Each query tests only what the cheaper ones left in doubt.
-SEPARATION_QUERY_SHARES = (1 / 64, 1 / 8, 1 / 2, 1 / 2)
+SEPARATION_BUDGET_FRACTIONS = (1 / 64, 1 / 8, 1 / 2, 1 / 2)
 # Per query, the chance that noise passes for residents who oppose a drift.
 _QUERY_LEVELS = (3e-5, 7e-5, 2e-4, 7e-4)
 # The last query seldom reverses a higher p-value, so it is not worth its cost.
@@ -33,7 +33,7 @@ _MAX_OPEN_P_VALUE = 0.1
 _MAX_OPEN_ERROR = 0.35
 # The query for one-sided intervals: its part of the remaining budget, the steps of each parameter's
 # path toward zero, and the chance that noise passes for a loss at any of them.
-_LIMIT_QUERY_SHARE, _PATH_STEP_COUNT, _LIMIT_LEVEL = 1 / 3, 6, 0.025
+_LIMIT_QUERY_BUDGET_FRACTION, _PATH_STEP_COUNT, _LIMIT_LEVEL = 1 / 3, 6, 0.025
 # In units. A shorter path continues beyond zero, to where a rare choice has become likely.
 _MIN_PATH_LENGTH = 4.0
 
@@ -48,14 +48,14 @@ def find_separated_parameters(
     is_wide = (steps != 0) @ (inference.conditional_errors > _MAX_OPEN_ERROR * scales.units)
     is_wide &= ~is_joint
     query_count = int(
-        min(len(SEPARATION_QUERY_SHARES), session.remaining_step_count - reserved_step_count)
+        min(len(SEPARATION_BUDGET_FRACTIONS), session.remaining_step_count - reserved_step_count)
     )
-    for index in range(len(SEPARATION_QUERY_SHARES))[-query_count:]:
-        count, is_last = int(is_unopposed.sum()), index == len(SEPARATION_QUERY_SHARES) - 1
+    for index in range(len(SEPARATION_BUDGET_FRACTIONS))[-query_count:]:
+        count, is_last = int(is_unopposed.sum()), index == len(SEPARATION_BUDGET_FRACTIONS) - 1
         is_open = is_unopposed & (p_values <= _MAX_OPEN_P_VALUE) & ~is_wide
         if count == 0 or (is_last and not is_open.any()):
             break
-        share = SEPARATION_QUERY_SHARES[index] * session.remaining_fraction
+        share = SEPARATION_BUDGET_FRACTIONS[index] * session.remaining_fraction
         statistic = FitStatistic(
             (Block("positive_gains", count, math.sqrt(count) / 2, share),),
             gain_penalties=tuple(penalties[is_unopposed]),
@@ -83,7 +83,7 @@ def find_separated_parameters(
     if session.remaining_step_count <= reserved_step_count or session.atlas or not is_limited.any():
         return is_separated, {}
     # The remaining rounds may still determine a flat parameter, so they keep more of the budget.
-    fraction = _LIMIT_QUERY_SHARE / (1 if is_single.any() else 3)
+    fraction = _LIMIT_QUERY_BUDGET_FRACTION / (1 if is_single.any() else 3)
     return is_separated, (yield from _measure_finite_limits(session, scales, is_limited, fraction))
 
 
@@ -152,7 +152,9 @@ def _propose_steps(scales: Scales, inference: Inference) -> tuple[FloatArray, Fl
         # The error in its direction lets anyone gain a little by the shorter one.
         unit_counts[-1], penalties[-2] = 0, 1 / 2
     components = derivatives.basis.convert_step(steps)
-    curvatures = np.vecdot(components @ derivatives.negative_hessian.floor_matrix(), components)
-    lengths = np.maximum(np.sqrt(curvatures), unit_counts)
+    hessian_diagonal = np.vecdot(
+        components @ derivatives.negative_hessian.floor_matrix(), components
+    )
+    lengths = np.maximum(np.sqrt(hessian_diagonal), unit_counts)
     lengths = np.copysign(lengths, -steps @ (inference.point / scales.units**2))
     return steps / lengths[:, None], penalties

@@ -60,8 +60,8 @@ def shrink_gradient(
     is_linear = ~(scales.is_logarithmic | scales.is_nest)
     is_linear[scales.atlas.indices if scales.atlas else []] = False
     positions = np.clip(is_linear * centre / scales.units, -_MAX_POSITION, _MAX_POSITION)
-    curvatures = basis.compute_diagonal(negative_hessian) * scales.units**2
-    positions /= 1 + (curvatures / _RARE_CURVATURE) ** 2
+    hessian_diagonal = basis.compute_diagonal(negative_hessian) * scales.units**2
+    positions /= 1 + (hessian_diagonal / _RARE_CURVATURE) ** 2
     gradient = gradient - covariance @ changes.T @ (TUNING.prior_reversion * positions)
     return np.linalg.solve(np.eye(size) + covariance @ prior_precision, gradient)
 

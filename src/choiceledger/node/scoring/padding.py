@@ -256,11 +256,13 @@ class PaddedSource:
 
         A query that is dropped before its last slice changes no state, not even the sample's.
         """
-        summer, transaction = _BatchAccumulator(plan), Transaction()
+        accumulator, transaction = _BatchAccumulator(plan), Transaction()
         sample_weighting = weighting and create_unit_weighting(len(self._sample_rows))
         with transaction.collect_updates():
             _, budget_seconds, fixed_seconds = self._measure_budget(
-                lambda: summer.sum_vectors(self._sample_source, self._sample_rows, sample_weighting)
+                lambda: accumulator.sum_vectors(
+                    self._sample_source, self._sample_rows, sample_weighting
+                )
             )
         batch_scale = self._choose_batch_scale(plan, sample_weighting)
         is_batched = batch_scale < self._slice_scale
@@ -282,7 +284,7 @@ class PaddedSource:
             with transaction.collect_updates():
                 total = np.zeros(plan.word_count + 1, np.int64)
                 for batch in batches:
-                    total += summer.sum_vectors(self._source, batch, weighting)
+                    total += accumulator.sum_vectors(self._source, batch, weighting)
             if index == slice_count - 1:
                 transaction.commit_updates()
             return total

@@ -59,7 +59,7 @@ class SliceSource(Protocol):
 class _JobState:
     payload: bytes
     import_counter: int
-    summer: SliceAccumulator
+    accumulator: SliceAccumulator
 
 
 def _decode_submission(job_payload: bytes) -> JobSubmitted:
@@ -118,7 +118,7 @@ class JobSummers:
             del self._blocking_job_ids[job_id]
 
     def _generate_slices(self, task: ScoringTask) -> _SliceGenerator:
-        yield from self._get_job(task).summer(task.entry.plan, task.rows, task.weighting)
+        yield from self._get_job(task).accumulator(task.entry.plan, task.rows, task.weighting)
 
     def _evict_newer_jobs(self, task: ScoringTask) -> bool:
         """Return False if there is none, or if eviction has failed beside the same older jobs."""
@@ -143,10 +143,10 @@ class JobSummers:
     def _get_job(self, task: ScoringTask) -> _JobState:
         job, key = self._jobs.get(task.entry.job_id), (task.job_payload, task.store.import_counter)
         if job is None or (job.payload, job.import_counter) != key:
-            summer = self._create_accumulator(
+            accumulator = self._create_accumulator(
                 _decode_submission(task.job_payload), task.store.diaries
             )
-            job = self._jobs[task.entry.job_id] = _JobState(*key, summer)
+            job = self._jobs[task.entry.job_id] = _JobState(*key, accumulator)
         return job
 
 

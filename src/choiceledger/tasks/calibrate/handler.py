@@ -37,7 +37,7 @@ from choiceledger.tasks.common.models import (
     resolve_modes,
     select_columns,
 )
-from choiceledger.tasks.common.predicted_sums import PredictionSummer
+from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
 from choiceledger.tasks.common.segments import Segmentation
 from choiceledger.tasks.handlers import (
     TOO_NOISY_ESTIMATE,
@@ -318,7 +318,7 @@ class Calibration(ModelAnalysis):
         self, analysis: ModelAnalysis, diaries: Diaries, generator: np.random.Generator
     ) -> RatioSource:
         mode_count, indexes = len(self.alternative_names), self._groups.argmax(axis=1)
-        summer = PredictionSummer(
+        accumulator = PredictionAccumulator(
             analysis,
             ChoicePredictor(self.model, [{}]),
             lambda predictions: {
@@ -330,7 +330,7 @@ class Calibration(ModelAnalysis):
             generator,
             directions=np.hstack([self._directions, self.covariance_root]),
         )
-        [sums] = summer.compute_sums([Segmentation(())])
+        [sums] = accumulator.compute_sums([Segmentation(())])
         jacobians, gradients = np.split(sums.gradients["share"], [mode_count], axis=-1)
         first, second = np.triu_indices(mode_count, 1)
         # The matrix is symmetric, but its column for a mode without a constant is zero.

@@ -47,7 +47,7 @@ FALSE_PASS_RATE = 1e-3
 COUNT_STAGE = "count"
 
 # Of the remaining budget. Most filters keep far more than the minimum and pass the first count.
-_ATTEMPT_BUDGET_SHARES = (0.005, 0.1)
+_ATTEMPT_BUDGET_FRACTIONS = (0.005, 0.1)
 _ATTEMPT_GROWTH = 8
 _MIN_PRESENT_SHARE = 0.9
 _COUNT_STATISTIC = msgspec.msgpack.encode({"type": "usable_resident_count/1"})
@@ -61,7 +61,7 @@ def compute_count_threshold(noise: float, rho_units: float, test_count: int = 1)
 
 def can_confirm_cohort(context: JobContext) -> bool:
     """Return whether the first count all but surely passes if every diary has a usable trip."""
-    rho_units = max(_ATTEMPT_BUDGET_SHARES[0] * context.rho_units, 1)
+    rho_units = max(_ATTEMPT_BUDGET_FRACTIONS[0] * context.rho_units, 1)
     noise = compute_sum_noise(context, rho_units) / 2
     present_count = _MIN_PRESENT_SHARE * context.resident_count
     return present_count - 3 * noise >= compute_count_threshold(noise, rho_units)
@@ -72,7 +72,7 @@ def confirm_count(name: str, budget_fraction: float) -> QuerySequence[bool]:
 
     budget_fraction is the part of the remaining budget that the caller's results would take.
     """
-    for share in _ATTEMPT_BUDGET_SHARES:
+    for share in _ATTEMPT_BUDGET_FRACTIONS:
         answer = yield Query(COUNT_STAGE, budget_fraction * share, (Block(name, 1, 0.5),))
         [offset], noise = answer.releases[name].sum_layers()
         threshold = compute_count_threshold(answer.cohort_size * noise, answer.rho_units)
@@ -89,7 +89,7 @@ class MinimumCountPlanner:
         self._planner = handler.create_planner(context)
         self._attempt_count = 0
         # Below a cap, the counts begin as those of the expected cost, and grow to those of the cap.
-        first, last = _ATTEMPT_BUDGET_SHARES
+        first, last = _ATTEMPT_BUDGET_FRACTIONS
         fraction = min(handler.forecast_cost(context) / context.rho_units, 1)
         count = math.ceil(-math.log(fraction, _ATTEMPT_GROWTH))
         self._shares = [fraction * first, *last * np.geomspace(fraction, 1, count + 1)]

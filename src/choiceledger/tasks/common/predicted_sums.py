@@ -52,7 +52,7 @@ class PredictedSums:
     gradients: dict[str, FloatArray]
 
 
-class PredictionSummer:
+class PredictionAccumulator:
     """Sums the arrays that compute_values returns. category_counts has the length of each.
 
     The columns of directions, by default the analysis's covariance root, are those of the

@@ -54,7 +54,7 @@ from choiceledger.tasks.ratios.cap_search import (
 )
 from choiceledger.tasks.screen.active_bounds import find_inward_signs
 
-_NORM_SHARE = 0.2
+_NORM_BUDGET_FRACTION = 0.2
 _COSTS = {"difference": 1.0, "squares": 0.15, "simulation_variance": 0.05}
 # Their ratio normalizes the weights to a mean of 1 over trips.
 _WEIGHT_COSTS = {"trips": 0.1, "weighted_trips": 0.1}
@@ -96,7 +96,7 @@ class Comparison(Analysis):
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         costs = _COSTS | (_WEIGHT_COSTS if self._models[0].weight_column else {})
         blocks = [norms.create_norm_block(x, cost=costs[x]) for x in costs if x != "squares"]
-        pilot = yield Query("norms", _NORM_SHARE, (*blocks, _UNSHARED_BLOCK))
+        pilot = yield Query("norms", _NORM_BUDGET_FRACTION, (*blocks, _UNSHARED_BLOCK))
         if compute_sum_noise(context, pilot.rho_units) / pilot.cohort_size > _MAX_SHARE_NOISE:
             return TOO_NOISY_ESTIMATE
         bounds = {

@@ -18,7 +18,7 @@ from choiceledger.tasks.common.models import (
     iterate_leaves,
     validate_changed_columns,
 )
-from choiceledger.tasks.common.predicted_sums import PredictionSummer
+from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
 from choiceledger.tasks.common.segments import Segmentation
 from choiceledger.tasks.elasticities.record import ElasticityTask
 from choiceledger.tasks.handlers import BlockSource, QuerySequence, TaskKind
@@ -76,8 +76,10 @@ class Elasticities(ModelAnalysis):
         # A difference across a threshold, at which rounded values collect, is no derivative.
         predictor = ChoicePredictor(self.model, self._scenarios, fixed_conditions=True)
         counts = {ratio.name: ratio.cell_count for ratio in self._ratios}
-        summer = PredictionSummer(self, predictor, self._compute_values, counts, diaries, generator)
-        [sums] = summer.compute_sums([Segmentation(())])
+        accumulator = PredictionAccumulator(
+            self, predictor, self._compute_values, counts, diaries, generator
+        )
+        [sums] = accumulator.compute_sums([Segmentation(())])
         values = sums.predictions | {SIZE_NAME: sums.trips}
         return RatioSource(self._ratios, ResidentSums(values, sums.gradients))
 

@@ -28,7 +28,7 @@ from choiceledger.tasks.common.models import (
     parse_mode_expressions,
     select_columns,
 )
-from choiceledger.tasks.common.predicted_sums import PredictionSummer
+from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
 from choiceledger.tasks.common.segments import Segmentation, validate_titles
 from choiceledger.tasks.handlers import (
     TOO_NOISY_ESTIMATE,
@@ -118,7 +118,7 @@ class Prediction(ModelAnalysis):
             share = float(np.clip((noise / _OMISSION_NOISE) ** 2, *_OMISSION_SHARE_LIMITS))
             omissions = yield Query(_OMISSION_BLOCK.name, share, (_OMISSION_BLOCK,))
             release = omissions.releases[_OMISSION_BLOCK.name]
-            if norms.detect_share(release, omissions.cohort_size) and not (
+            if norms.detection_fraction(release, omissions.cohort_size) and not (
                 yield from confirm_count(COUNT_STAGE, 1.0)
             ):
                 return _TOO_FEW_ESTIMATE
@@ -161,8 +161,8 @@ class Prediction(ModelAnalysis):
 
         The trips need no choice.
         """
-        summer = self._create_accumulator(diaries, np.random.default_rng(0))
-        all_sums, tables = summer.compute_sums([*self._output_ratios], needs_choice=False), []
+        accumulator = self._create_accumulator(diaries, np.random.default_rng(0))
+        all_sums, tables = accumulator.compute_sums([*self._output_ratios], needs_choice=False), []
         for sums, (segmentation, ratios) in zip(all_sums, self._output_ratios.items(), strict=True):
             counts = sums.trips.sum(axis=0)
             counts, estimates = np.where(counts > 0, counts, np.nan), {}
@@ -196,8 +196,8 @@ class Prediction(ModelAnalysis):
 
     def _create_accumulator(
         self, diaries: Diaries, generator: np.random.Generator
-    ) -> PredictionSummer:
-        return PredictionSummer(
+    ) -> PredictionAccumulator:
+        return PredictionAccumulator(
             self,
             self._create_predictor([self._new_modes.recorded, *self._scenarios.values()]),
             self._compute_values,
@@ -317,7 +317,7 @@ def _list_warnings(undefined: RatioEstimate, omissions: Answer) -> list[str]:
     release = omissions.releases[_OMISSION_BLOCK.name]
     [offset], resident_noise = release.sum_layers()
     max_resident_share = min(offset + 0.5 + INTERVAL_Z * resident_noise, 1)
-    resident_share = norms.detect_share(release, omissions.cohort_size)
+    resident_share = norms.detection_fraction(release, omissions.cohort_size)
     if share > max(norms.MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
         subject = f"about {min(share, 1):.1%} of the trips are left out"
     elif resident_share > _MIN_REPORTED_UNDEFINED_SHARE:

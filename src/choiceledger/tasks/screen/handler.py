@@ -51,7 +51,7 @@ from choiceledger.tasks.screen.trip_scores import TripScores
 
 MAX_TERM_COUNT = 20
 
-_OMISSION_STAGE, _OMISSION_SHARE = "omissions", 0.04
+_OMISSION_STAGE, _OMISSION_BUDGET_FRACTION = "omissions", 0.04
 # A resident's Hessian with more entries is recomputed in each query. The limit must not depend on
 # the node's size, or its calibration sample would do less work than its diaries.
 _MAX_CACHED_ENTRY_COUNT = 2**12
@@ -93,9 +93,9 @@ class Screening(ModelAnalysis):
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         blocks = tuple(Block(f"omitted {name}", 1, 0.5) for name in self.term_names)
-        answer = yield Query(_OMISSION_STAGE, _OMISSION_SHARE, blocks)
+        answer = yield Query(_OMISSION_STAGE, _OMISSION_BUDGET_FRACTION, blocks)
         shares = {
-            name: norms.detect_share(release, answer.cohort_size)
+            name: norms.detection_fraction(release, answer.cohort_size)
             for name, release in zip(self.term_names, answer.releases.values(), strict=True)
         }
         groups = [[name] for name, share in shares.items() if share]

@@ -37,7 +37,7 @@ SCALE_STAGE, HESSIAN_STAGE, SCORE_STAGE = "scales", "hessian", "scores"
 NO_MAXIMUM_NOTE = "the fit is too far from the maximum on this term's present trips"
 
 # Shares of the remaining budget (journal/analysis-jobs.md).
-_SCALE_SHARE, _HESSIAN_SHARES = 0.12, (0.08, 0.12, 0.3)
+_SCALE_BUDGET_FRACTION, _HESSIAN_BUDGET_FRACTIONS = 0.12, (0.08, 0.12, 0.3)
 _SCORE_COSTS = {
     "scores": 0.55,
     "score_norms": 0.06,
@@ -53,7 +53,7 @@ _BASE_NORM_COST = 0.1
 _BASE_SCORE_COSTS = 0.1, 0.5
 # The last query's share and that cost if a parameter is at a bound, since the fit's score then
 # enters each result to first order.
-_BOUNDED_SHARE, _BOUNDED_COST = 0.45, 1.5
+_BOUNDED_BUDGET_FRACTION, _BOUNDED_COST = 0.45, 1.5
 _MAX_STEP_COUNT = 6
 # In standard deviations of the noise, the residents whom a Hessian may clip: in the fit's block,
 # and in a candidate's row.
@@ -130,13 +130,13 @@ class ScoreTests:
             msgspec.structs.replace(_VARIANCE_BLOCK, name=f"variance {name}")
             for name in self._names
         ]
-        self._record_scales((yield self._create_query(SCALE_STAGE, _SCALE_SHARE, blocks)))
+        self._record_scales((yield self._create_query(SCALE_STAGE, _SCALE_BUDGET_FRACTION, blocks)))
         if not self._names:
             return {}
-        first_share, middle_share, last_share = _HESSIAN_SHARES
+        first_share, middle_share, last_share = _HESSIAN_BUDGET_FRACTIONS
         if not (yield from self._measure_hessian(first_share)):
             yield from self._measure_hessian(middle_share)
-        last_share = _BOUNDED_SHARE if self._find_inward_rows().any() else last_share
+        last_share = _BOUNDED_BUDGET_FRACTION if self._find_inward_rows().any() else last_share
         yield from self._measure_hessian(last_share, measures_scores=True)
         self._hold_active_bounds()
         blocks = [

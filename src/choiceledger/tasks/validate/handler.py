@@ -10,7 +10,7 @@ from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.queries.results import ResultTable
 from choiceledger.tasks.common import rows
 from choiceledger.tasks.common.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
-from choiceledger.tasks.common.predicted_sums import PredictionSummer
+from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
 from choiceledger.tasks.common.segments import Segmentation, validate_titles
 from choiceledger.tasks.handlers import BlockSource, QuerySequence, TaskKind
 from choiceledger.tasks.ratios.estimates import RatioEstimate
@@ -51,7 +51,7 @@ class Validation(ModelAnalysis):
         return rows.create_estimate(tables, estimator.last_answer, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        summer = PredictionSummer(
+        accumulator = PredictionAccumulator(
             self,
             ChoicePredictor(self.model, [{}]),
             lambda predictions: {"share": predictions.probabilities[0]},
@@ -59,7 +59,7 @@ class Validation(ModelAnalysis):
             diaries,
             generator,
         )
-        all_sums = summer.compute_sums(self._segmentations)
+        all_sums = accumulator.compute_sums(self._segmentations)
         result = ResidentSums({SIZE_NAME: all_sums[0].trips})
         for sums, (predicted, difference) in zip(all_sums, self._ratio_pairs, strict=True):
             result.values[predicted.denominator] = sums.trips
