@@ -103,6 +103,17 @@ def test_rounded_departure_selects_no_period(host, mapping, departure):
         run_import(diary="diary.parquet")
 
 
+def test_forms_apply_to_the_diary_and_to_the_residents_attributes(tmp_path):
+    (tmp_path / "people.csv").write_text("resident_id,departure_time\nr0,815\n")
+    mapping = 'resident_attributes = "people.csv"\n'
+    mapping += 'times = { time_walk = "mm:ss", departure_time = "hhmm" }'
+    assert read_column(tmp_path, "time_walk", ["1:30"], mapping) == [1.5]
+    settings = read_settings(tmp_path / "mapping.toml", DICTIONARY)
+    assert read_table(settings, [tmp_path / "trips.csv"]).diaries.columns["departure_time"] == [
+        8.25
+    ]
+
+
 def test_long_file_has_durations(tmp_path):
     text = "resident_id,trip_id,mode,chosen,time\nr,1,walk,1,00:12:30\nr,1,drive,0,00:03:00\n"
     (path := tmp_path / "trips.csv").write_text(text)

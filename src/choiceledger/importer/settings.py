@@ -123,6 +123,7 @@ def _split_mapping(mapping: DiaryMapping, path: Path) -> tuple[DiaryMapping, Dia
             "labels": {name: each for name, each in mapping.labels.items() if is_selected(name)},
             "missing": {name: each for name, each in mapping.missing.items() if is_selected(name)},
             "units": {name: each for name, each in mapping.units.items() if is_selected(name)},
+            "times": {name: each for name, each in mapping.times.items() if is_selected(name)},
         }
 
     return (
