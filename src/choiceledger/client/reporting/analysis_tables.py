@@ -148,10 +148,10 @@ def _format_table(table: ResultTable, job: JobStatus) -> Table:
     notes = [_SCREENING_NOTE] if job.kind == "screen" else _explain_names(names)
     sources = _ERROR_SOURCES.get(job.kind, _ALL_ERROR_SOURCES)
     notes.append(f"The standard error covers {sources}. Noise is the first of these alone.")
-    footnotes = [
-        f"The interval of {name} covers {item.description}."
-        for name, item in table.estimands.items()
-    ]
+    subjects: dict[str, list[str]] = {}
+    for name, item in table.estimands.items():
+        subjects.setdefault(item.description, []).append(name)
+    footnotes = [f"The interval of {' or '.join(x)} covers {text}." for text, x in subjects.items()]
     if not job.estimand and job.kind not in ("screen", "calibrate"):
         notes.append(_UNNAMED_ESTIMAND_NOTE)
     if has_absence:
