@@ -61,7 +61,7 @@ Each is one sequential round. These are single in-process fits of 400,000 reside
 
 A binary logit of 128 parameters and 1,500 residents converged on a local cluster in 12 queries, at epsilon 500.
 
-The correlation's estimate jumped by 0.09 between rounds. The copies of a diary share its simulation error, which is the likely cause; that was not isolated.
+The correlation's estimate jumped by 0.09 between rounds. The copies of a diary share its simulation error, which is 0.3 standard deviations of a resident's score for that model. With 267 copies, that is 5 sampling errors a query, where a real population has 0.3.
 The generic evaluator computes every pair of a Hessian on its own, so those families have few rounds but several times the node time. They should measure fewer Hessians, or get the tuned kernel's pairs.
 
 If the move is short and the budget allows, the search's last Hessian gets up to 8% of it, so that the estimation needs none. That saved 0.8 rounds, and cut the first query that waits for every node from 54 to 17 ms.

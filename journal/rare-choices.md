@@ -37,7 +37,7 @@ The floor first applied to every parameter that is no logarithm. On a nest param
 So it excludes nests, and coefficients beyond 3 units.
 
 With that, 160 fresh seeds gave 149; 158; 4.9; 3.4, and the intervals of the converged fits covered in 99.1% of cases. So the gain is in the intervals and their width, and hardly in convergence.
-At the default precision, 20 of 20 fresh fits converged, for a median rho of 0.61 (epsilon 6.5).
+At the default precision, 20 of 20 fresh fits converged, for a median rho of 0.61 (epsilon 6.4).
 
 The floor was not meant for London. A dummy with 120 choosers among 20,000 residents at epsilon 0.7, whose true coefficient is 0, had a median estimate of -0.75 and a standard error of 0.88 over 40 seeds: the same trap.
 Reversion changed neither, at any strength. A floor of 3 times the noise gave -0.43 and 0.69, and one of 8 times gave -0.23 and 0.53.

@@ -42,3 +42,8 @@ every parameter depends on the rare mode, have no limit that holds whatever the 
 `plan` gave 1.25 to 2.4 times the non-private errors for London at epsilon 2.5, where fits reported 3.1 to 4.3. Its upper end had only the noise of a heavy tail.
 On ten specifications with 20,000 to 200,000 residents, nine fits in ten were narrower than 1 + 36 v + 2.5 σ in variance, where v is the noise of a fit without a tail and σ that of a count.
 The two constants are fitted, on seeds 200 to 211. They affect no fit.
+
+## Standard deviations
+
+`metro` with 2,400 residents spent epsilon 3 and gave no parameter a standard error, in 4 of 4 fits. The predicted norm of a resident's Hessian divided every parameter's variation by the 150 trips, but a diary is one observation of a standard deviation.
+With those 6 parameters counted as such, the deficit is 1.7 at epsilon 3, 1.0 at epsilon 4 and 0.67 at epsilon 5. Before the change, 0 of 4 fits converged at epsilon 4, though most parameters had intervals; at epsilon 5, 4 of 4 converge.

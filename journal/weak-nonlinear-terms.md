@@ -75,3 +75,12 @@ a null `b * (age + m) ** k`. A second query along the step confirmed the gain, w
 
 One bell curve in about 150 ended without any interval. Its typical age had been measured as 79.7 in a range that ends at 80, so half of the reference trips were clipped to 80, and a narrow peak there was the most regular start.
 A measured median is now at most two thirds of the way to the maximum.
+
+## A null term that was searched all the same
+
+A null `b * (age + m) ** k` still passed its test in 2 of 60 fits. The search then found a shape that is large only on the reference trips, such as a pole beside the youngest age, and the other constants lost their intervals.
+So after its search, a term that began as a weak one must gain half of what its least size would, against the linear search's optimum without it. Otherwise the fit starts again from that optimum, with the shape held.
+That repaired one of the two. In the other, the linear search had ended so far from its optimum that the term's constant part had a real gain.
+
+On fresh seeds, the cause of what remains was the typical age. Without a range in the dictionary it was measured as 90 to 1,900 for a true 49 in the 3 of 60 fits that failed, so a nearly constant term was large on the reference trips.
+With a range of 0 to 110, all of 90 fits held the shape, and gave the other parameters their intervals.

@@ -117,3 +117,11 @@ def test_mixed_logit_of_40_parameters_takes_few_queries():
     assert result.estimate.converged, result.estimate.warnings
     assert sum(step.plan.is_search for step in result.steps) <= 8
     assert len(result.steps) <= 12
+
+
+def test_mixed_logit_whose_standard_deviations_the_budget_cannot_resolve_stops_early():
+    """With 2,400 residents, no fit at epsilon 3 gave any parameter a standard error."""
+    spec = replace(CASES["metro"], resident_count=2400, node_count=1, trip_count=360_000)
+    result = run_job(FitTask(spec.model_text), generate_population(spec, 1)[1], 3.0, 0)
+    assert result.spent_fraction < 0.1
+    assert "needs an epsilon of about" in result.estimate.warnings[0]

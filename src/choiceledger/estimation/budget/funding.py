@@ -33,5 +33,9 @@ def compute_budget_deficit(
     """
     size, length = len(session.incumbent), max(trip_count / active_fraction, 1)
     # The mean of t random matrices of rank 1 has a squared norm near size + size**2 / t.
-    norm = math.sqrt(size + _TRIP_VARIANCE_RATIO * size**2 / length) / active_fraction
+    squared_norm = size + _TRIP_VARIANCE_RATIO * size**2 / length
+    # For the standard deviations of random coefficients, a whole diary is one observation.
+    stddev_count = sum(item.is_standard_deviation for item in session.model.parameters)
+    squared_norm += _TRIP_VARIANCE_RATIO * stddev_count**2 * (1 - 1 / length)
+    norm = math.sqrt(squared_norm) / active_fraction
     return compute_hessian_fraction(session, size, norm) / _MAX_HESSIAN_SHARE

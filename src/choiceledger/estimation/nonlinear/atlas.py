@@ -63,6 +63,8 @@ class Atlas:
         indices: those of the members among the parameters.
         model: has the search coordinates as its parameters.
         refined_basis: that of the linear search, if that is precise and all terms are weak.
+        null_terms: each weak term's members, and the reported parameters that fit best without it.
+        restart_parameters: one of those, if the search has gained nothing over it.
     """
 
     def __init__(
@@ -77,6 +79,8 @@ class Atlas:
         self.unbounded_position = np.zeros(0)
         self.is_undetected = np.zeros(shapes.shape[1], bool)
         self.has_searched_shapes = False
+        self.null_terms: list[tuple[Mask, FloatArray]] = []
+        self.restart_parameters: FloatArray | None = None
         self.refined_basis: WhiteningBasis | None = None
         self.near_rivals: list[FloatArray] = []
         self.unresolved_shapes: list[FloatArray] = []

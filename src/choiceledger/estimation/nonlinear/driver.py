@@ -91,6 +91,8 @@ def run_nonlinear_fit(
     if not atlas.is_undetected.any():
         return convert_estimate(atlas, estimate, inner.incumbent, session.incumbent)
     held_values = session.incumbent
+    if atlas.restart_parameters is not None:
+        held_values = session.round_parameters(atlas.restart_parameters)
     if not atlas.has_searched_shapes:
         # The first stage has moved the other parameters, and left the inner members at shapes[0].
         held_values = utilities.insert_values(held_values, shapes[0])
@@ -103,7 +105,8 @@ def run_nonlinear_fit(
     )
     inner = session.create_inner(held_model, session.incumbent[is_free], None)
     inner.is_resumed = True
-    starts = dict(zip(held_model.parameter_names, inner.incumbent.tolist(), strict=True))
+    start = inner.incumbent if atlas.restart_parameters is None else held_values[is_free]
+    starts = dict(zip(held_model.parameter_names, start.tolist(), strict=True))
     task = msgspec.structs.replace(task, start_values=starts, start_covariance=b"")
     procedure = run_nonlinear_fit(run_fit, inner, task, columns)
     estimate = yield from session.run_subspace(procedure, inner, is_free, held_values)

@@ -58,7 +58,7 @@ def search_surface(
     atlas.freeze_chart(search.point)
     if atlas.is_flat:
         return search
-    flag_undetermined_shapes(session, atlas, scales, search)
+    yield from flag_undetermined_shapes(session, atlas, scales, search)
     if atlas.is_undetected.any():
         return None
     for find_rival in (_find_distant_shape, _reverse_terms):

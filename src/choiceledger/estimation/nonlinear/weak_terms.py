@@ -74,6 +74,8 @@ def strengthen_weak_terms(
         if not gradient or (np.clip(values, *utilities.bounds) != values).any():
             atlas.is_undetected |= is_inner | is_term
         elif np.isfinite(chart.compute_positions(values)).all():
+            base = atlas.compose_parameters(parameters, scan.bases[scan.owners[best]])
+            atlas.null_terms.append((is_inner | is_term, base))
             # The other terms keep the sizes that a chart needs.
             is_kept = ~is_term & (np.arange(len(values)) >= utilities.linear_count) & ~is_inner
             optimum, values = values, np.where(is_kept, chart.anchor, values)
@@ -86,16 +88,29 @@ def strengthen_weak_terms(
 
 def flag_undetermined_shapes(
     session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
-) -> None:
-    """Record in atlas the members of each term that is still too small to be charted."""
+) -> Procedure[None]:
+    """Record in atlas the members of each term that is still too small to be charted.
+
+    A search can take a term without an effect to a shape that only the reference trips show. So a
+    term that began as a weak one must also gain what its least size would.
+    """
     chart, basis = atlas.chart, search.basis
     clip_norm = 2 * create_score_block(len(search.point), 1.0, scales.active_fraction).first_knot
     noise = clip_norm * session.unit_noise / math.sqrt(session.remaining_fraction)
     error = math.hypot(noise, session.cohort_size**-0.5) * math.sqrt(np.mean(basis.score_scales**2))
     for is_term, is_inner in _iterate_terms(atlas):
         size = chart.measure_nonlinear_variation(chart.anchor * ~is_term) ** 0.5
-        if size < _MIN_SIZE_RATIOS[int(is_inner.sum() > 1)] * error:
+        min_size = _MIN_SIZE_RATIOS[int(is_inner.sum() > 1)] * error
+        bases = [base for members, base in atlas.null_terms if (members & is_term).any()]
+        if size < min_size:
             atlas.is_undetected |= is_inner | is_term
+        elif bases and has_spare_iterations(session):
+            point = scales.coordinates.convert_to_parameters(search.point)
+            pairs = np.array([bases, [atlas.compose_parameters(point, chart.anchor)]])
+            [gain], noise = yield from measure_pairs(session, pairs, min_size, min_size**2 / 32)
+            if gain + noise < min_size**2 / 4:
+                atlas.is_undetected |= is_inner | is_term
+                atlas.restart_parameters = bases[0]
     atlas.has_searched_shapes = True
 
 
