@@ -31,7 +31,7 @@ The cases are those of `benchmarks/accuracy/class_separation.py`. The tuning use
 | The same, 12 times | 5 | 19 of 160, but it is at the edge: a factor of 5 or 6 soon adds false stops |
 | **And the test again after the whole search, at about 40% of the budget** | 6 | 15 of 160 |
 
-- Random splits are no worse in the totals. But with five discrete coefficients they missed three well-separated cases, and the eigenvectors none. Near equal classes a search is only a slow power iteration.
+- Random splits are no worse in the totals. But with five discrete coefficients they stopped three fits that converge, and the eigenvectors none of those. Near equal classes a search is only a slow power iteration.
 - I expected λ to be the test itself. It is precise only where the search is too. With the smallest budgets it was 0.5 to 1.6 for classes that no fit separated, and it is 0 for a third class on the line through two others.
 - The noise counts more than the sampling error, because the Hessian along the ridge must be resolved from a fifth of the budget. Half of the fits converge at about 5 V^(2/3) without noise, and at 15 with as much noise as sampling error.
 - Clipping the gain at a fixed bound would make its noise steady, but a small class's gain is all in its tail. That was not built.

@@ -1,6 +1,5 @@
 """Cross-nested and latent class logits, against an independent likelihood."""
 
-import itertools
 import re
 from dataclasses import replace
 
@@ -244,27 +243,24 @@ def test_32_alternatives_match_a_direct_computation(is_nested):
     )
 
 
-@pytest.mark.parametrize(
-    ("name", "generating_values"),
-    [
-        ("three_classes", {}),
-        ("two_classes", {"b_time.a": -0.04, "b_cost.a": -0.6}),
-        ("two_classes", {"c_b": -6}),
-        ("class_without_time", {"c_b": 9}),
-    ],
-    ids=["absent", "close", "small", "absent_with_fixed_value"],
-)
-def test_fit_of_classes_that_cannot_be_separated_stops_early(name, generating_values):
-    """Noise postpones about one stop in five to the end of the search, so 3 of 6 must be early."""
-    source = CLASS_FAMILIES[name if generating_values else "two_classes"]
-    source = replace(source, generating_values=source.generating_values | generating_values)
-    diaries, task = source.generate_diaries([8] * 8000), FitTask(CLASS_FAMILIES[name].model_text)
-    early_results = (
-        x for seed in range(6) if (x := run_job(task, diaries, 4.0, seed)).spent_fraction < 0.1
-    )
-    warnings = [result.estimate.warnings[0] for result in itertools.islice(early_results, 3)]
-    assert len(warnings) == 3
-    assert all(re.search(r"told apart: fit fewer .* [\d,]+ residents", x) for x in warnings)
+def test_fit_of_classes_that_cannot_be_separated_stops_early():
+    """Noise postpones about one stop in six to the end of the search."""
+    counts = []
+    for name, source_name, values in [
+        ("three_classes", "two_classes", {}),
+        ("two_classes", "two_classes", {"b_time.a": -0.04, "b_cost.a": -0.6}),
+        ("two_classes", "two_classes", {"c_b": -6}),
+        ("class_without_time", "class_without_time", {"c_b": 9}),
+    ]:
+        source, task = CLASS_FAMILIES[source_name], FitTask(CLASS_FAMILIES[name].model_text)
+        source = replace(source, generating_values=source.generating_values | values)
+        diaries = source.generate_diaries([8] * 8000)
+        results = [run_job(task, diaries, 4.0, seed) for seed in range(6)]
+        warnings = [x.estimate.warnings[0] for x in results if x.spent_fraction < 0.1]
+        assert all(re.search(r"told apart: fit fewer .* [\d,]+ residents", x) for x in warnings)
+        counts.append(len(warnings))
+    assert min(counts) >= 3
+    assert sum(counts) >= 17, counts
 
 
 def test_stopped_fit_names_a_least_epsilon_and_converges_well_above_it():

@@ -4,10 +4,9 @@ import functools
 import math
 import tomllib
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 
@@ -22,14 +21,12 @@ from choiceledger.model.expressions import (
     parse_data_expression,
     parse_utility,
 )
-from choiceledger.model.families.cross_nested import read_cross_nests
-from choiceledger.model.families.interface import LOGIT, ModelFamily
 from choiceledger.model.families.latent_class import (
     ClassTable,
     check_classes,
     read_classes,
 )
-from choiceledger.model.families.nested import NestTable, read_nests
+from choiceledger.model.families.registry import list_families, read_family
 from choiceledger.model.structure import (
     Alternative,
     Coefficient,
@@ -38,6 +35,7 @@ from choiceledger.model.structure import (
     ParameterKind,
     normalize_label,
 )
+from choiceledger.model.tables import convert_table, convert_tables, prefix_errors
 
 __all__ = ["Model", "ModelError", "parse_model", "read_model_text"]
 
@@ -84,11 +82,7 @@ class _ModelTable(msgspec.Struct):
     filter: str | None = None
     weight: str | None = None
     max_weight: float | None = None
-    nests: dict[str, Any] = {}
     classes: dict[str, Any] = {}
-
-
-_Table = TypeVar("_Table", bound=msgspec.Struct)
 
 
 def read_model_text(path: Path | str) -> str:
@@ -114,9 +108,10 @@ def parse_model(text: str, *, limits_size: bool = False) -> Model:
     """
     if len(text) > MAX_MODEL_LENGTH:
         raise ModelError(f"the model is longer than {MAX_MODEL_LENGTH} characters")
-    with _prefix_errors("model file"):
+    with prefix_errors("model file"):
         try:
-            table = _convert_table(tomllib.loads(text.removeprefix("\ufeff")), _ModelTable)
+            document = tomllib.loads(text.removeprefix("\ufeff"))
+            table = convert_table(document, _ModelTable, [item.key for item in list_families()])
         except ValueError as error:
             raise ModelError(f"invalid TOML: {error}") from None
         except RecursionError:
@@ -124,7 +119,9 @@ def parse_model(text: str, *, limits_size: bool = False) -> Model:
     alternatives = tuple(_parse_alternative(*item, table) for item in table.alternatives.items())
     if limits_size:
         check_model_size(alternatives)
-    family = _read_family(table, alternatives)
+    family = read_family(document, alternatives)
+    if class_tables := convert_tables("class", table.classes, ClassTable):
+        family = read_classes(class_tables, family, table.parameters.keys())
     classes, defaults = family.get_classes(), find_defaults(alternatives)
     defaults.update(family.list_defaults())
     coefficients = tuple(
@@ -136,10 +133,10 @@ def parse_model(text: str, *, limits_size: bool = False) -> Model:
     plain_names = {x.name for x in coefficients if not (x.distribution or x.class_locations)}
     for name in family.list_defaults().keys() - plain_names:
         raise ModelError(
-            f"a nest reads {name!r}: list {name!r} in [parameters], with no distribution"
+            f"the {family.name} reads {name!r}: list {name!r} in [parameters], with no distribution"
         )
     names = table.parameters.keys()
-    with _prefix_errors("filter"):
+    with prefix_errors("filter"):
         trip_filter = None if table.filter is None else parse_data_expression(table.filter, names)
     model = Model(
         table.choice,
@@ -173,27 +170,6 @@ def check_choice_is_unread(model: Model) -> None:
             )
 
 
-@contextmanager
-def _prefix_errors(location: str) -> Iterator[None]:
-    try:
-        yield
-    except ModelError as error:
-        raise ModelError(f"{location}: {error}") from None
-
-
-def _convert_table(value: object, table_type: type[_Table]) -> _Table:
-    keys = table_type.__struct_fields__
-    if not isinstance(value, dict):
-        raise ModelError(f"expected a table in braces, with keys among {', '.join(keys)}")
-    for key in value:
-        if key not in keys:
-            raise ModelError(f"unknown key {key!r}; the keys are {', '.join(keys)}")
-    try:
-        return msgspec.convert(value, table_type)
-    except msgspec.ValidationError as error:
-        raise ModelError(str(error).replace("$.", "").replace("Object", "table")) from None
-
-
 def _parse_max_weight(table: _ModelTable) -> float:
     if table.max_weight is None:
         return 1.0 if table.weight is None else math.inf
@@ -204,31 +180,13 @@ def _parse_max_weight(table: _ModelTable) -> float:
     return table.max_weight
 
 
-def _read_family(table: _ModelTable, alternatives: Sequence[Alternative]) -> ModelFamily:
-    family = LOGIT
-    if nests := _convert_tables("nest", table.nests, NestTable):
-        is_crossed = any(nest.allocations for nest in nests.values())
-        family = (read_cross_nests if is_crossed else read_nests)(nests, alternatives)
-    if classes := _convert_tables("class", table.classes, ClassTable):
-        family = read_classes(classes, family, table.parameters.keys())
-    return family
-
-
-def _convert_tables(noun: str, values: dict[str, Any], kind: type[_Table]) -> dict[str, _Table]:
-    tables = {}
-    for name, value in values.items():
-        with _prefix_errors(f"{noun} {name!r}"):
-            tables[name] = _convert_table(value, kind)
-    return tables
-
-
 def _parse_discrete(name: str, table: _CoefficientTable, class_names: Sequence[str]) -> Coefficient:
     """A class that has its own table ignores the coefficient's keys."""
     if not class_names:
         raise ModelError("a discrete distribution requires a table [classes.NAME] for each class")
     for unknown in table.classes.keys() - class_names:
         raise ModelError(f"unknown class {unknown!r}; the classes are {', '.join(class_names)}")
-    tables = _convert_tables("class", table.classes, _ParameterTable)
+    tables = convert_tables("class", table.classes, _ParameterTable)
     first, *others = (
         _create_parameter(f"{name}.{key}", "coefficient", tables.get(key, table))
         for key in class_names
@@ -239,10 +197,10 @@ def _parse_discrete(name: str, table: _CoefficientTable, class_names: Sequence[s
 def _parse_coefficient(
     name: str, value: object, defaults: Defaults | None, class_names: Sequence[str]
 ) -> Coefficient:
-    with _prefix_errors(f"parameter {name!r}"):
+    with prefix_errors(f"parameter {name!r}"):
         if not (name.isascii() and name.isidentifier() and len(name) <= 64):
             raise ModelError("a name has up to 64 ASCII letters, digits and underscores")
-        table = _convert_table(value, _CoefficientTable)
+        table = convert_table(value, _CoefficientTable)
         standard_deviation_tables = {"sd": table.sd, "sigma": table.sigma}
         distribution: Any = compute_name_key(table.distribution or "")
         if table.classes and distribution != "discrete":
@@ -261,7 +219,7 @@ def _parse_coefficient(
                 "discrete"
             )
         location_kind, standard_deviation_kind = _KINDS[distribution]
-        standard_deviation_table = _convert_table(
+        standard_deviation_table = convert_table(
             standard_deviation_tables.pop(standard_deviation_kind) or {}, _ParameterTable
         )
         if any(other is not None for other in standard_deviation_tables.values()):
@@ -310,8 +268,8 @@ def _add_correlations(
                 index or tables[other] or any(other in tables[x] for x in independent_names)
             )
             label = "partial_correlation" if is_partial else "correlation"
-            with _prefix_errors(f"correlation of {name!r} and {other!r}"):
-                table = _convert_table(tables[name][other], _ParameterTable)
+            with prefix_errors(f"correlation of {name!r} and {other!r}"):
+                table = convert_table(tables[name][other], _ParameterTable)
                 table = _apply_defaults(table, CORRELATION_DEFAULTS)
                 parameter = _create_parameter(f"{name}.{label}.{other}", "correlation", table)
             yield other, parameter
@@ -376,11 +334,11 @@ def _create_parameter(name: str, kind: ParameterKind, table: _ParameterTable) ->
 
 def _parse_alternative(name: str, value: object, model_table: _ModelTable) -> Alternative:
     names = model_table.parameters.keys()
-    with _prefix_errors(f"alternative {name!r}"):
-        table = _convert_table(value, _AlternativeTable)
-    with _prefix_errors(f"utility of {name!r}"):
+    with prefix_errors(f"alternative {name!r}"):
+        table = convert_table(value, _AlternativeTable)
+    with prefix_errors(f"utility of {name!r}"):
         utility = parse_utility(str(table.utility), names, allows_nonlinear=True)
-    with _prefix_errors(f"availability of {name!r}"):
+    with prefix_errors(f"availability of {name!r}"):
         available = (
             None if table.available is None else parse_data_expression(str(table.available), names)
         )

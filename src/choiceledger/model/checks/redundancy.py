@@ -34,7 +34,7 @@ from choiceledger.model.expressions import (
 )
 from choiceledger.model.families.correlated import compute_coefficients
 from choiceledger.model.families.nonlinear import evaluate_term, iterate_features
-from choiceledger.model.formulas import Array, apply_to_parameters
+from choiceledger.model.formulas import UNAVAILABLE_UTILITY, Array, apply_to_parameters
 from choiceledger.model.structure import Model
 
 # Of trips, times the operations on each. This takes under a second.
@@ -44,7 +44,6 @@ _DIFFERENCE_STEP = 1e-5
 _MIN_DERIVATIVE = 1e-8
 # Beyond these, a parameter's effect could vanish in rounding.
 _MAX_UTILITY, _MAX_NONLINEAR_FEATURE = 30.0, 20.0
-_UNAVAILABLE_UTILITY = -1e3
 # A larger or smaller value inside a function suits real units, which the arbitrary trips lack.
 _MAX_FIXED_VALUE = 4.0
 
@@ -113,7 +112,7 @@ def _differentiate_probabilities(model: Model, labels: Mapping[str, Sequence[str
             row += evaluate(term, coefficients=coefficients) * coefficients.get(name or "", 1)
     if not np.abs(utilities).max() < _MAX_UTILITY:
         return None
-    utilities = np.where(is_available[:, np.newaxis], utilities, _UNAVAILABLE_UTILITY)
+    utilities = np.where(is_available[:, np.newaxis], utilities, UNAVAILABLE_UTILITY)
     logarithms, _ = model.family.compute_log_probabilities(
         apply_to_parameters, list(utilities), coefficients
     )

@@ -21,6 +21,7 @@ from choiceledger.model.families.nested import (
     find_members,
 )
 from choiceledger.model.structure import Alternative, Nest
+from choiceledger.model.tables import convert_tables
 
 # A fit treats an allocation as it treats a nest's parameter, so it has that kind.
 _ALLOCATION_DEFAULTS = Defaults("nest", 0.5, 0.01, 0.99, 0.25, has_strict_bounds=True)
@@ -44,8 +45,15 @@ class CrossNestedLogit(ModelFamily):
     """allocations cover the alternatives that are in several nests. No nest holds another."""
 
     name = "cross-nested logit"
+    key = "nests"
     nests: tuple[Nest, ...]
     allocations: tuple[Allocation, ...]
+
+    @classmethod
+    def read_table(cls, value: object, alternatives: Sequence[Alternative]) -> ModelFamily | None:
+        tables = convert_tables("nest", value, NestTable)
+        is_crossed = any(table.allocations for table in tables.values())
+        return _read_cross_nests(tables, alternatives) if is_crossed else None
 
     def list_defaults(self) -> Mapping[str, Defaults]:
         defaults = {x.parameter: _ALLOCATION_DEFAULTS for x in self.allocations if x.parameter}
@@ -88,7 +96,7 @@ class CrossNestedLogit(ModelFamily):
         return logarithms
 
 
-def read_cross_nests(
+def _read_cross_nests(
     tables: Mapping[str, NestTable], alternatives: Sequence[Alternative]
 ) -> CrossNestedLogit:
     """Raise ModelError unless each alternative has an allocation in all of its nests but one."""

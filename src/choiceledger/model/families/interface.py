@@ -13,7 +13,7 @@ from choiceledger.model.families.graph import Apply, Operand
 if TYPE_CHECKING:
     from choiceledger.model.defaults import Defaults
     from choiceledger.model.families.latent_class import LatentClasses
-    from choiceledger.model.structure import Model, Nest
+    from choiceledger.model.structure import Alternative, Model, Nest
 
 # How coefficients vary between residents. Unless it is "none", a diary's trips share one draw.
 Mixing = Literal["none", "normal", "discrete"]
@@ -31,6 +31,15 @@ class ModelFamily:
     """
 
     name: ClassVar[str] = "multinomial logit"
+    # The model file's table that selects the family.
+    key: ClassVar[str] = ""
+
+    @classmethod
+    def read_table(
+        cls, value: object, alternatives: "Sequence[Alternative]"
+    ) -> "ModelFamily | None":
+        """Return the family that the table at key describes, or None if it describes another."""
+        return None
 
     def list_defaults(self) -> "Mapping[str, Defaults]":
         """Return the kind, start and bounds of each coefficient that the family itself reads."""

@@ -11,6 +11,7 @@ from choiceledger.model.errors import ModelError
 from choiceledger.model.families.graph import Apply, Operand
 from choiceledger.model.families.interface import Group, ModelFamily, compute_logsum
 from choiceledger.model.structure import MIN_NEST_PARAMETER, Alternative, Nest, normalize_label
+from choiceledger.model.tables import convert_tables
 
 # A probe may cross a nest parameter's lower bound, but must not reach zero.
 MIN_PROBED_PARAMETER = MIN_NEST_PARAMETER / 10
@@ -28,7 +29,14 @@ class NestedLogit(ModelFamily):
     """nests are the outermost ones."""
 
     name = "nested logit"
+    key = "nests"
     nests: tuple[Nest, ...]
+
+    @classmethod
+    def read_table(cls, value: object, alternatives: Sequence[Alternative]) -> ModelFamily | None:
+        tables = convert_tables("nest", value, NestTable)
+        is_tree = tables and not any(table.allocations for table in tables.values())
+        return _read_nests(tables, alternatives) if is_tree else None
 
     def list_defaults(self) -> Mapping[str, Defaults]:
         return {nest.parameter: NEST_DEFAULTS for root in self.nests for nest in root.subtree}
@@ -93,7 +101,9 @@ def find_members(
     return members
 
 
-def read_nests(tables: Mapping[str, NestTable], alternatives: Sequence[Alternative]) -> NestedLogit:
+def _read_nests(
+    tables: Mapping[str, NestTable], alternatives: Sequence[Alternative]
+) -> NestedLogit:
     """Raise ModelError unless tables describe a tree."""
     if len(tables) >= len(alternatives):
         raise ModelError(f"{len(tables)} nests are too many for {len(alternatives)} alternatives")
