@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from choiceledger.node.scoring import shards
-from choiceledger.node.scoring.scorer import JobSummers
+from choiceledger.node.scoring.scorer import JobAccumulators
 from choiceledger.node.scoring.shards import ShardExitedError, ShardPool
 from choiceledger.node.store.store_file import StoreChangedError
 from choiceledger.simulation.local.processes import get_state
@@ -130,11 +130,11 @@ def test_superseded_query_is_not_completed():
             computed_rows.append(row)
             yield np.array([row])
 
-    summers = JobSummers(lambda *_: record_rows)
-    next(summers.sum_slices(create_task([1, 2, 3])))
-    assert sum(summers.sum_slices(create_task([4]))) == 4
-    next(summers.sum_slices(create_task([5, 6])))
-    assert sum(summers.sum_slices(create_task([7]))) == 7
+    accumulators = JobAccumulators(lambda *_: record_rows)
+    next(accumulators.sum_slices(create_task([1, 2, 3])))
+    assert sum(accumulators.sum_slices(create_task([4]))) == 4
+    next(accumulators.sum_slices(create_task([5, 6])))
+    assert sum(accumulators.sum_slices(create_task([7]))) == 7
     assert computed_rows == [1, 4, 5, 7]
 
 

@@ -29,7 +29,7 @@ from choiceledger.node.scoring.cancellation import JobCancelledError
 from choiceledger.node.scoring.capacity import MINIMUM_TRIP_CAPACITY
 from choiceledger.node.scoring.memory import MemoryLimitError
 from choiceledger.node.scoring.padding import PaddedSource, PaddingContext, run_padded
-from choiceledger.node.scoring.scorer import JobSummers
+from choiceledger.node.scoring.scorer import JobAccumulators
 from choiceledger.simulation.synthetic.populations import generate_node
 from choiceledger.tasks.resident_vectors import create_vector_source
 from tests.node.scoring_cases import (
@@ -141,15 +141,15 @@ def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_co
 
     def is_answered(job_id):
         with contextlib.suppress(MemoryLimitError):
-            return bool(list(summers.sum_slices(create_task([1], job_id=job_id))))
+            return bool(list(accumulators.sum_slices(create_task([1], job_id=job_id))))
         return False
 
-    summers = JobSummers(create_accumulator)
+    accumulators = JobAccumulators(create_accumulator)
     for job_id in "abc":
-        summers._get_job(create_task([1], job_id=job_id))
+        accumulators._get_job(create_task([1], job_id=job_id))
     for _ in range(2):
         assert [is_answered(job_id) for job_id in "abc"] == [True, True, False]
-    summers.discard_jobs(["a", "c"], [1])
+    accumulators.discard_jobs(["a", "c"], [1])
     assert is_answered("c")
 
 
@@ -160,7 +160,7 @@ def create_submitted_task(job_id, time_ms, trip_bytes):
 
 
 @pytest.fixture
-def sized_summers(limited_context):
+def sized_accumulators(limited_context):
     def create_accumulator(job, diaries):
         def create_source(diaries):
             return SimpleNamespace(
@@ -170,35 +170,35 @@ def sized_summers(limited_context):
 
         return PaddedSource(create_source, diaries, 2**16, 1, limited_context).sum_slices
 
-    return JobSummers(create_accumulator)
+    return JobAccumulators(create_accumulator)
 
 
 @pytest.mark.parametrize("is_in_query", [False, True])
-def test_older_job_evicts_a_newer_job_that_was_admitted_first(sized_summers, is_in_query):
+def test_older_job_evicts_a_newer_job_that_was_admitted_first(sized_accumulators, is_in_query):
     older, newer = create_submitted_task("z", 1, 1500), create_submitted_task("a", 2, 1500)
-    slices = sized_summers.sum_slices(newer)
+    slices = sized_accumulators.sum_slices(newer)
     assert next(slices).all() if is_in_query else list(slices)
     for _ in range(2):
-        assert list(sized_summers.sum_slices(older))
+        assert list(sized_accumulators.sum_slices(older))
         with pytest.raises(MemoryLimitError):
-            list(sized_summers.sum_slices(newer))
+            list(sized_accumulators.sum_slices(newer))
     if is_in_query:
         with pytest.raises(MemoryLimitError):  # Ending normally would give a partial sum.
             list(slices)
-    sized_summers.discard_jobs(["a"], [1])
-    assert list(sized_summers.sum_slices(newer))
+    sized_accumulators.discard_jobs(["a"], [1])
+    assert list(sized_accumulators.sum_slices(newer))
 
 
-def test_older_job_that_never_fits_evicts_only_once(sized_summers):
+def test_older_job_that_never_fits_evicts_only_once(sized_accumulators):
     older, newer = create_submitted_task("z", 1, 5000), create_submitted_task("a", 2, 1500)
 
     def decline_older_job():
         with pytest.raises(MemoryLimitError):
-            list(sized_summers.sum_slices(older))
+            list(sized_accumulators.sum_slices(older))
 
-    assert list(sized_summers.sum_slices(newer))
+    assert list(sized_accumulators.sum_slices(newer))
     decline_older_job()
-    slices = sized_summers.sum_slices(newer)
+    slices = sized_accumulators.sum_slices(newer)
     next(slices)
     decline_older_job()
     assert list(slices) == []

@@ -72,7 +72,7 @@ def _compute_job_order(job_id: str, job_payload: bytes) -> tuple[int, str]:
     return _decode_submission(job_payload).time_ms, job_id
 
 
-class JobSummers:
+class JobAccumulators:
     """A `SliceSource` that keeps each job's design arrays between queries.
 
     A job that does not fit evicts the arrays of newer jobs. The order comes from the ledger and is
@@ -162,7 +162,7 @@ class Scorer:
     ) -> None:
         """record_sum is given each sum before its noise, which must not leave the node."""
         self._sample_noise, self._record_sum = sample_noise, record_sum
-        self._source = shards or JobSummers(create_accumulator)
+        self._source = shards or JobAccumulators(create_accumulator)
 
     def compute_noised_sum(self, task: ScoringTask) -> Iterator[NDArray[np.int64] | None]:
         """Yield None wherever another job may run, and lastly the checked, noised sum."""

@@ -31,7 +31,7 @@ from choiceledger.ledger.entries import JobSubmitted, QueryOpened
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.node.host import count_cores
 from choiceledger.node.scoring.scorer import (
-    JobSummers,
+    JobAccumulators,
     ScoringTask,
     SliceAccumulator,
     SliceAccumulatorFactory,
@@ -227,7 +227,7 @@ class _Shard:
             shard = select_trips(diaries, starts[::shard_count], stops[::shard_count])
             return create_accumulator(job, shard)
 
-        self._summers = JobSummers(create_shard_accumulator)
+        self._accumulators = JobAccumulators(create_shard_accumulator)
         self._load_snapshot = load_snapshot
         self._stores: dict[int, StoreSnapshot] = {}
         # By job: the import counter of its query's store, and that query's remaining slices.
@@ -235,7 +235,7 @@ class _Shard:
 
     def discard_jobs(self, request: _Discard) -> None:
         """Also load a changed store, so that no query waits for that."""
-        self._summers.discard_jobs(*request)
+        self._accumulators.discard_jobs(*request)
         self._slices = {
             job_id: (counter, slices)
             for job_id, (counter, slices) in self._slices.items()
@@ -261,7 +261,7 @@ class _Shard:
             return next(self._slices[request.job_id][1], None)
         entry, job_payload, import_counter, rows, weighting = request
         task = ScoringTask(entry, job_payload, self._get_store(import_counter), rows, weighting)
-        slices = self._summers.sum_slices(task)
+        slices = self._accumulators.sum_slices(task)
         self._slices[entry.job_id] = import_counter, slices
         return next(slices, None)
 
