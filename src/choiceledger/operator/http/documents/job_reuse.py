@@ -60,7 +60,7 @@ async def attach_record(
             lambda: _reuse_record(task, text, record, is_extension, is_recent), call.caller.name
         ):
             return reused, get_parent_id(job)
-        reason = "the data dictionary has changed its columns"
+        reason = "it was fitted from the sums of another model, or its columns have changed"
     if is_extension:
         raise HttpError(
             HttpErrorCode.BAD_REQUEST,
@@ -80,7 +80,7 @@ def _reuse_record(
         return None
     if model == parse_model(get_record_source(record).model_text):
         return continue_task(task, record)
-    return create_variant_task(task, record, is_same_model) if is_same_model or is_recent else None
+    return create_variant_task(task, record) if is_recent and not is_extension else None
 
 
 def _has_same_columns(call: Call, job: Job) -> bool:
