@@ -69,6 +69,7 @@ class FitSession:
         changed_count: that of the latest step.
         record: what a later job can continue from, once the estimation has begun.
         own_fraction: the part of the budget to which final_fraction refers, in a small extension.
+        replicated_state: the budget and changed_share of the latest round with replicates.
         keeps_record: whether the result will hold record.
         outcome: what the committed estimate came from, for the members of a search.
     """
@@ -90,6 +91,7 @@ class FitSession:
     record: "FitRecord | None" = None
     keeps_record: bool = False
     own_fraction: float = 1.0
+    replicated_state: tuple[int, float] = 0, 0.0
     cohort_size: int = field(init=False)
     generator: np.random.Generator = field(init=False)
     target_precision: float | None = field(init=False, default=None)

@@ -21,6 +21,8 @@ from choiceledger.queries.blocks import Block, Release
 # The cap of a heavy tail, relative to the bulk's knot. Diaries of unequal length alone give up to
 # 2.5 (journal/bug-cap-repeats-hessians.md).
 _HEAVY_TAIL_CAP = 4
+# Below this cap, half of the norms' budget locates it as well (journal/capacity.md).
+_LIGHT_TAIL_CAP = 2
 
 
 @dataclass(frozen=True)
@@ -33,18 +35,17 @@ class Allocation:
     hessian: float = 0.0
     outer_product: float = 0.0
     is_basis_final: bool = False
+    norm: float = TUNING.norm_fraction
 
     @property
     def score(self) -> float:
-        return 1 - TUNING.norm_fraction - self.hessian - self.outer_product
+        return 1 - self.norm - self.hessian - self.outer_product
 
     def create_blocks(self, scales: Scales, basis: WhiteningBasis, share: float) -> list[Block]:
         """The last block is the score's."""
         score = create_score_block(len(basis.axes), share, scales.active_fraction)
         blocks = [
-            msgspec.structs.replace(
-                score, name="score_norm", size=1, cost=share * TUNING.norm_fraction
-            ),
+            msgspec.structs.replace(score, name="score_norm", size=1, cost=share * self.norm),
             create_hessian_block(basis, share * self.hessian),
             create_outer_product_block(basis, share * self.outer_product),
         ]
@@ -88,7 +89,8 @@ def allocate_round(
     is_whitened = values[-1] < TUNING.max_condition_number * values[0]
     needs_products = derivatives.score.relative_cap > _HEAVY_TAIL_CAP or not is_whitened
     if is_within_tolerance and not needs_products:
-        return Allocation(is_basis_final=True)
+        is_light = derivatives.score.relative_cap < _LIGHT_TAIL_CAP
+        return Allocation(is_basis_final=True, norm=TUNING.norm_fraction / (1 + is_light))
 
     # The more of the estimate's variance is due to sampling, the more the matrices matter.
     sampling_fraction = 1 / (1 + final_noise_ratio**2)

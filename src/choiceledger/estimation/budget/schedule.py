@@ -28,6 +28,8 @@ MAX_BUDGET_GROWTH = 3.0
 # cap. Earlier, the need is too uncertain. Later, little would be saved.
 _DECIDING_FRACTIONS = 1 / 12, 1 / 3
 _MAX_OVERHEAD_RATIO = 4
+# The share of the residents whose change outdates the replicates.
+_MAX_REPLICATE_CHANGE = 0.01
 
 
 def count_estimation_iterations(session: FitSession) -> int:
@@ -87,6 +89,19 @@ class EstimationSchedule:
     @property
     def _spent_fraction(self) -> float:
         return self._pooled_units / (self._pooled_units + self._session.remaining_units)
+
+    def claim_replicates(self) -> bool:
+        """Return whether this round has replicates, which cost a fixed part of the whole budget.
+
+        Those of an earlier last round serve until the budget has doubled or the nodes have changed.
+        """
+        session = self._session
+        units, changed_share = session.replicated_state
+        is_outdated = session.changed_share - changed_share > _MAX_REPLICATE_CHANGE
+        if not (self.is_last_round and (session.context.rho_units > 2 * units or is_outdated)):
+            return False
+        session.replicated_state = session.context.rho_units, session.changed_share
+        return True
 
     def compute_round_fraction(self) -> float:
         session, total = self._session, self._session.context.rho_units
@@ -154,10 +169,10 @@ class EstimationSchedule:
         if was_unaffordable and self._is_unaffordable:
             return False
         need = min(earlier_need or math.inf, self._needed_budget)
-        need = min(need, MAX_BUDGET_GROWTH * session.spent_units)
+        need = min(need, max(MAX_BUDGET_GROWTH * session.spent_units, self._first_budget))
         # A round needs some budget, however little the precision does.
         floor = session.spent_units + (session.spent_units - self._first_spent_units) / 8
-        session.set_budget(max(need, floor / (1 - 2 * session.final_fraction), self._first_budget))
+        session.set_budget(max(need, floor / (1 - 2 * session.final_fraction)))
         return True
 
 

@@ -22,7 +22,7 @@ _PRECISION_TOLERANCE = 1.04
 # The noise in a mean of whitened scores without extreme residents is that of this clip norm, over
 # their root mean square. The scores get this fraction of a fit's budget.
 TYPICAL_CLIP_NORM, TYPICAL_SCORE_FRACTION = 2.4, 0.6
-# Over the least cost, which those two give: the first budget, since a budget only rises, and the
+# Over the least cost, which those two give: the first budget, which sets the overheads, and the
 # cost of the synthetic populations.
 _FIRST_BUDGET_FRACTION, _TYPICAL_COST_RATIO = 0.6, 1.5
 # At the least budget that `funding` allows, a fit often fails. It needs half of that noise.

@@ -35,7 +35,7 @@ class PooledDerivatives:
         score_covariance: outer_products with an allowance for undetected residents.
         remainder_covariance: of the error from carrying the scores to centre.
         absence_variance: what offline residents add to the variance of a mean of unit variance.
-        node_absence: that of the scores. Only the last measurement can have replicates.
+        node_absence: that of the scores, with the latest replicates.
         far_moment: that of `PooledHessian`.
         changed_share: the session's, for the population that node_absence allows for.
         recent_changed_share: the part of it that is later than the first pooled Hessian.
@@ -140,7 +140,11 @@ def pool_measurements(
         hessian_errors,
     )
     release, score_axes = _pool_scores(measurements, weights @ to_axes)
-    score, matrix = estimate_score(release), hessian.floor_matrix()
+    matrix = hessian.floor_matrix()
+    variance_steps = basis.convert_step(np.eye(len(centre))[list(scales.coordinates.indices)])
+    score = estimate_score(
+        release, skewed_directions=np.linalg.inv(score_axes) @ matrix @ variance_steps.T
+    )
     mean_weights = np.linalg.trace(weights) / len(centre)
     return PooledDerivatives(
         basis=basis,
@@ -155,8 +159,8 @@ def pool_measurements(
         absence_variance=max(
             float(mean_weights @ [item.absence_variance for item in measurements]), 0
         ),
-        node_absence=average_absences(
-            [item.releases["score"].absence for item in measurements], np.abs(mean_weights)
+        node_absence=_pool_absences(
+            measurements, np.abs(mean_weights), to_axes / basis.score_scales[:, None]
         ),
         far_moment=pooled_hessian.far_moment,
         changed_share=changed_share,
@@ -182,6 +186,19 @@ def merge_measurements(first: Measurement, second: Measurement) -> Measurement:
         changed_share=(1 - weight) * first.changed_share + weight * second.changed_share,
         latest_changed_share=second.latest_changed_share,
     )
+
+
+def _pool_absences(
+    measurements: Sequence[Measurement], weights: FloatArray, transforms: FloatArray
+) -> NodeAbsence:
+    """transforms map each measurement's scores to those of the last one."""
+    absences = [item.releases["score"].absence for item in measurements]
+    absence = average_absences(absences, weights)
+    for item, transform in zip(absences, transforms, strict=True):
+        if replicates := item.replicates:
+            replicates = replace(replicates, layers=replicates.layers @ transform.T)
+            absence = replace(absence, replicates=replicates)
+    return absence
 
 
 def _raise_toward(matrix: FloatArray, target: FloatArray, max_increase: float) -> FloatArray:

@@ -321,7 +321,7 @@ def _run_round(
     *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_fraction())
     score = create_score_block(score.size, score.cost, scales.active_fraction)
     rms_norm = math.sqrt(score.size / scales.active_fraction)
-    score = score.add_weights(schedule.is_last_round * REPLICATE_BOUND_RATIO * rms_norm)
+    score = score.add_weights(schedule.claim_replicates() * REPLICATE_BOUND_RATIO * rms_norm)
     score = add_fit_replicates(score, session.context)
     first_score, later_score = split_replicates(score, len(repeat_counts))
     draw_count = session.precision.draw_count if allocation.hessian else MIN_DRAW_COUNT
