@@ -98,7 +98,34 @@ With 1% of the budget the cap is at about 200 residents.
 - A rare mode's random constant with two trips a resident had standard errors of 0.7 to 4.1 in six fits (before: 0.7 to 7.1, and one failure). `test_narrow_normal_coefficients_are_estimated_from_two_trips_each` shows it.
 - A Hessian that the search measured without the slowest tenth can be a ninth too large. That leaves a coverage of at least 93.7%, so its factor was removed without a substitute.
 
-## Open: the count is too low for some budgets
+## Coefficients that a few respondents decide
 
-At epsilon 1.7 with 20,000 residents, `swissmetro_rich`'s `b_time_sm` covers its capped estimate in 31 of 40 fits (27 of 40 before the reserve and the new search). The count is then 49. In sampling standard errors, the capped estimate lies 0, 3.0, 4.3 and 4.6 below the
-plain optimum for counts of 25, 49, 80 and 160. Most fits end 4 to 5.5 below it, half of them with a standard error under 1. So they cap about 100 residents, whom a test in 15 dimensions does not detect. A count that grows with the number of parameters would probably cover. It has not been tried.
+`swissmetro_rich`'s `b_time_sm` covered its capped estimate in 31 of 40 fits, both with 20,000 residents at epsilon 1.7 and with 200,000 at epsilon 1, and London's cost in 22 of 32 searches.
+A synthetic survey of the same shape (`test_extreme_groups.py`) covered in 45% to 72%. The guess was that the capped count is too low for 15 dimensions. It was wrong: a larger count only moves the failure
+(with 160, `canada`'s bus constant covers in 66%). There were four causes.
+
+1. **The estimand jumped.** With the cap at one rank, the estimate moves by 3 to 8 standard errors when a group's size passes k, and a count's noise is about k / 2. No method can cover that without spanning the jump.
+   The cap is now the geometric mean of the norms from rank k / 2 to 3 k / 2, and k is 100.
+2. **The fit had not arrived.** With 200,000 residents, the exact root of the fit's own weighted equation was 0.5 standard errors from the target, but the estimates were 5.5 away, and the rounds crept: -13, -11, -9, -8, -7.
+   The damping took the curvature of a marginal layer's residents for half of their outer product, up to 2.8 times the Hessian. Measured on 11 specifications, the Hessian lacks 0 to 0.1 of itself along that direction.
+   Without any damping, 95.6% of the fits of seven hard specifications converged instead of 98%. So it remains for layers under twice their noise, not four times, and all of the gradient that it withholds counts as an error.
+   That alone cut this model's error from 3.2 to 2.6.
+3. **The measured bias had a threshold and a near reference.** It is now the unbiased estimate of the squared distance to the plain sum one knot beyond the cap, if the tail is heavy.
+   In a light tail that only added random width (19 tests of precision failed), so the threshold stays 2 there.
+4. **A search read a batch of members as one vector** of 540 values, in which noise hid the tail's direction. The 100 costliest households held 2.5 standard errors of the cost's difference, of which the estimate kept a fifth.
+   The base fit had no bias (-0.2), although an ordinary fit had seemed to share it. Each member's row now has its own clipped mean.
+
+The options, replayed on the releases of 2,000 fits (11 specifications at four sizes and budgets). The deficit sums, over the coefficients, the percentage points of coverage below 90%. Widths are for 20,000 residents at epsilon 1.
+
+| With the smoothed cap and the new damping | Median width | Deficit | The worst coefficient |
+|---|---|---|---|
+| The earlier measured bias (threshold 2, reference at the cap) | 2.88 | 48 | 70% |
+| Threshold 1, reference at the cap | 2.97 | 74 | 67% |
+| Threshold 2, reference one knot beyond | 2.92 | 42 | 73% |
+| **Threshold 1, reference one knot beyond** | 3.27 | 0 | 90% |
+| The earlier one, with 1.4 times the isotropic bias bound | 3.39 | 27 | 75% |
+| A spike-and-slab posterior along each parameter | 3.46 | 3 | 87% |
+| A quarter of the squared distance, no threshold, 0.7 times the isotropic bound | 3.07 | 11 | 85% |
+
+Also tried: an estimand in which the influence falls beyond the cap, as it does in the radial code. It suits Swissmetro, but capping a rare mode's choosers feeds back into their norms, and `canada`'s bus constant covered in 62%.
+Unbiased weights without any bias bound had a width of 2.3 to 2.8, but covered Swissmetro's time in 50%, because the code cannot tell where between two knots a group lies.

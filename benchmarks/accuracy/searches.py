@@ -23,8 +23,6 @@ import numpy as np
 from benchmarks.accuracy.coverage import summarize_coverage
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.catalogs import CATALOGS, convert_to_diaries, fit_logit
-from choiceledger.estimation.pooled import fit_pooled
-from choiceledger.model.specification import parse_model
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.tasks.search.catalog import expand_files
 from choiceledger.tasks.search.record import SearchTask
@@ -49,14 +47,9 @@ def load_case(name, variant_count):
 @functools.cache
 def compute_capped_shift(name, variant_count, index, capped_fraction):
     """Return a member's capped optimum, which its intervals are for, minus its plain one."""
-    task, diaries, fits = load_case(name, variant_count)
-    member = task.list_members()[index]
-    start = [fits[index].estimates[parameter] for parameter in member.parameter_names]
-    model = parse_model(member.model_text)
-    pooled = fit_pooled(
-        model, diaries, start=start, capped_fraction=capped_fraction, thread_count=1
-    )
-    return dict(zip(member.parameter_names, pooled.estimates - start, strict=True))
+    likelihood = load_case(name, variant_count)[2][index].likelihood
+    shifts = likelihood.compute_capped_shift(capped_fraction)
+    return dict(zip(likelihood.names, shifts, strict=True))
 
 
 def run_trial(name, variant_count, resident_count, epsilon, seed):
@@ -77,7 +70,7 @@ def run_trial(name, variant_count, resident_count, epsilon, seed):
         zip(task.list_members(), results, fits, strict=True)
     ):
         if result.estimate.converged:
-            # Rounding lets the seeds share the pooled fits.
+            # Rounding lets the seeds share the oracle's fits.
             capped_count = 4 * round(result.estimate.statistics["capped_resident_count"][0] / 4)
             shift = compute_capped_shift(name, variant_count, index, capped_count / len(rows))
             items = member.parameter_names, result.values, result.estimate.standard_errors

@@ -33,7 +33,6 @@ from choiceledger.client.derived.ratios import RatioError, compute_ratio
 from choiceledger.estimation.inference.convergence import INTERVAL_Z
 from choiceledger.estimation.inference.estimand import count_capped_residents
 from choiceledger.estimation.measurement.matrices import unpack_triangle
-from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.estimation.tuning import TUNING, Tuning
 from choiceledger.likelihood.kernel_evaluator import compile_kernels
 from choiceledger.model.data.diaries import Diaries
@@ -73,17 +72,8 @@ def select_diaries(name, respondents):
 @cache
 def compute_estimand(name, resident_count, capped_count):
     """Return the capped optimum minus the plain one, in sampling standard errors."""
-    survey, reference = load_specification(name)
-    model, optimum = parse_model(survey.format_model()), np.asarray(reference.optimum)
-    order = [list(reference.names).index(key) for key in model.parameter_names]
-    pooled = fit_pooled(
-        model,
-        select_diaries(name, np.arange(reference.respondent_count)),
-        start=optimum[order],
-        capped_fraction=capped_count / resident_count,
-        thread_count=1,
-    )
-    shifts = pooled.estimates[np.argsort(order)] - optimum
+    reference = load_specification(name)[1]
+    shifts = reference.compute_capped_shift(capped_count / resident_count)
     return shifts * math.sqrt(resident_count) / reference.unit_errors
 
 

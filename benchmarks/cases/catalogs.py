@@ -64,6 +64,7 @@ class LogitFit:
     estimates: dict[str, float]
     standard_errors: dict[str, float]
     resident_log_likelihoods: np.ndarray
+    likelihood: Likelihood
 
 
 def fit_logit(survey: Survey) -> LogitFit:
@@ -73,6 +74,7 @@ def fit_logit(survey: Survey) -> LogitFit:
         dict(zip(likelihood.names, likelihood.optimum, strict=True)),
         dict(zip(likelihood.names, errors, strict=True)),
         likelihood.compute_derivatives(likelihood.optimum)[0],
+        likelihood,
     )
 
 

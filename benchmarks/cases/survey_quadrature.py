@@ -152,6 +152,29 @@ class Likelihood:
     ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         return _compute_derivatives(*self._data, parameters, *self._mixing)
 
+    def compute_capped_shift(self, capped_fraction: float) -> np.ndarray:
+        """Return the capped optimum, as docs/estimation.md defines it, minus the plain one.
+
+        Each quadrature is followed by reweighted steps on its linearized scores.
+        """
+        quantiles = 1 - capped_fraction * (1 / 2 + (np.arange(1000) + 1 / 2) / 1000)
+        shift, residual = np.zeros(len(self.optimum)), None
+        for _ in range(100):
+            _, scores, hessians = self.compute_derivatives(self.optimum + shift)
+            # A stored optimum comes from a finer grid, so its mean score is not quite zero.
+            residual = scores.mean(0) if residual is None else residual
+            inverse, step = np.linalg.inv(hessians.mean(0)), np.zeros(len(shift))
+            for _ in range(10):
+                moved = scores - residual - hessians @ step
+                norms = np.sqrt(np.vecdot(moved @ inverse, moved))
+                cap = np.exp(np.log(np.quantile(norms, quantiles, method="inverted_cdf")).mean())
+                weights = cap / np.maximum(norms, cap)
+                step += np.linalg.solve(np.tensordot(weights, hessians, 1), weights @ moved) / 2
+            shift += step
+            if np.abs(step / self.unit_errors).max() < 5e-5:
+                return shift
+        raise RuntimeError(f"the optimum with {capped_fraction=} did not converge in 100 steps")
+
     def _maximize(self) -> np.ndarray:
         parameters = self.start.copy()
         for _ in range(100):

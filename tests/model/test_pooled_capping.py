@@ -5,6 +5,7 @@ import pandas as pd
 import pytest
 from click.testing import CliRunner
 from scipy.special import expit
+from scipy.stats import gmean
 
 from choiceledger.cli.research.pooled import pooled_command
 from choiceledger.estimation.inference.estimand import count_capped_residents
@@ -48,7 +49,7 @@ def test_estimate_solves_the_capped_score_equation(is_weighted):
     scores = trip_scores.reshape(RESIDENT_COUNT, -1, 2).sum(axis=1)
     information = attributes.T * weights * probabilities * (1 - probabilities) @ attributes
     norms = np.sqrt(np.vecdot(scores @ np.linalg.inv(information), scores))
-    factors = np.minimum(1, np.sort(norms)[-9] / norms)
+    factors = np.minimum(1, gmean(np.sort(norms)[-12:-4]) / norms)
     np.testing.assert_allclose(factors @ scores, 0, atol=0.01)
     assert abs(scores.sum(axis=0)[1]) > 100
 
@@ -69,7 +70,7 @@ def test_cap_removes_an_outliers_influence_on_a_mixed_logit():
 
 
 @pytest.mark.parametrize(
-    ("epsilon", "resident_count", "expected"), [(1, 20_000, 80), (1, 752, 37), (100, 20_000, 2)]
+    ("epsilon", "resident_count", "expected"), [(1, 20_000, 100), (1, 752, 37), (100, 20_000, 2)]
 )
 def test_capped_count_follows_the_budget(epsilon, resident_count, expected):
     rho_units = convert_epsilon_to_rho_units(epsilon, 1e-7)

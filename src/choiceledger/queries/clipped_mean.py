@@ -36,8 +36,8 @@ _INDEX_INCREASE, _INDEX_LOG_STDDEV, _INDEX_FLOOR = 1 / 2, 0.3, 0.1
 _TURN_SINE = 3 / 4
 # The most undetected layers below a cap at a given share, since that share would show in them.
 _MAX_HIDDEN_LAYER_COUNT = 2
-# In standard deviations of its noise, the shrinkage from which a direction has a measured bias.
-_BIAS_THRESHOLD = 2.0
+# Over min_cap, the highest cap of a light tail and the lowest of a heavy one.
+_HEAVY_TAIL_CAPS = 2.5, 3.5
 # The positions between two knots at which the tail is integrated.
 _SEGMENT_FRACTIONS = (np.arange(8) + 1 / 2) / 8
 
@@ -51,8 +51,9 @@ class ClippedMean:
         direction: the unit vector of the outermost detected layer.
         directional_noise: the noise's standard deviation along direction, and across it.
         directional_bias: likewise the bias bound.
-        shrinkage: the estimate for a tail that may point any one way, minus values.
-        shrinkage_noise: its standard deviation along direction, and across it.
+        shrinkage: the plain sum of the layers up to the highest likely cap, minus values.
+        shrinkage_threshold: along direction and across it, the shrinkage that counts as noise: 2
+            standard deviations in a light tail, and 1 in a heavy one.
         capped_share: the measured share of the residents whose norm exceeds cap.
         layer_count: the layers up to the last in which residents were detected; 0 for pure noise.
         excess: the uncapped mean minus values if that is significant, and otherwise zeros.
@@ -64,7 +65,7 @@ class ClippedMean:
     directional_noise: FloatArray
     directional_bias: FloatArray
     shrinkage: FloatArray
-    shrinkage_noise: FloatArray
+    shrinkage_threshold: FloatArray
     cap: float
     capped_share: float
     layer_count: int
@@ -104,13 +105,13 @@ class ClippedMean:
     def measure_biases(self, loadings: FloatArray) -> FloatArray:
         """Return the bias of each of loadings @ values, as far as it stands out of the noise.
 
-        bias_bound is right on average over the directions. A test along one given direction
-        detects a group that is too small for a test over all of them.
+        bias_bound is right on average over the directions. One given direction shows a group that
+        is too small for a test over all of them.
         """
-        along, across = self.shrinkage_noise**2
+        along, across = self.shrinkage_threshold**2
         variances = (along - across) * (loadings @ self.direction) ** 2
         variances += across * np.vecdot(loadings, loadings)
-        squares = (loadings @ self.shrinkage) ** 2 - _BIAS_THRESHOLD**2 * variances
+        squares = (loadings @ self.shrinkage) ** 2 - variances
         biases: FloatArray = np.sqrt(squares.clip(0))
         return biases
 
@@ -154,7 +155,7 @@ def estimate_clipped_mean(
         capped_share: if positive, the mean is that with this share of the residents capped, and the
             bias bound includes the uncertainty of that cap. Otherwise the mean is for the returned
             cap, which lies where the measured tail ends.
-        min_cap: is rounded up to a knot.
+        min_cap: the norm that holds the bulk of the residents. It is rounded up to a knot.
         is_exact: make the cap a knot, and count every larger resident for exactly the cap, even
             those whom noise hides. The bias is then 0, and each higher knot adds noise.
     """
@@ -167,7 +168,7 @@ def estimate_clipped_mean(
     if is_exact:
         cap = float(code.knots[_count_layers(code, cap) - 1])
         exact_weights = np.linalg.solve(code.code_words, code.knots.clip(max=cap))
-        pairs = [(exact_weights, 0.0)] * 3
+        pairs = [(exact_weights, 0.0)] * 2
     else:
         turned = _TURN_SINE / math.sqrt(size) * tail.coherences
         is_required = np.arange(layer_count) < min_count
@@ -178,10 +179,14 @@ def estimate_clipped_mean(
                 np.where(is_required, 1, factors * tail.shares) / noise,
                 tail.probabilities,
             )
-            for factors in (tail.coherences, turned, 1)
+            for factors in (tail.coherences, turned)
         ]
-    weights, biases = map(np.array, zip(*pairs[:2], strict=True))
-    changes = pairs[2][0] - weights
+    weights, biases = map(np.array, zip(*pairs, strict=True))
+    # In a heavy tail, the noisy counts locate the cap only to within a knot.
+    position = np.interp(math.log(cap), np.log(code.knots), np.arange(layer_count))
+    heaviness = float(np.interp(unit * cap / (min_cap or math.inf), _HEAVY_TAIL_CAPS, (0, 1)))
+    fractions = np.clip(position + heaviness + 1 - np.arange(layer_count), 0, 1)
+    changes = fractions * code.loadings - weights
     excess, excess_noise = _measure_excess(weights, layers, noise, tail, code)
     return ClippedMean(
         values=unit * _combine_layers(weights, layers, tail.direction),
@@ -189,7 +194,7 @@ def estimate_clipped_mean(
         directional_noise=unit * noise * np.linalg.norm(weights, axis=1),
         directional_bias=unit * noise * biases,
         shrinkage=unit * _combine_layers(changes, layers, tail.direction),
-        shrinkage_noise=unit * noise * np.linalg.norm(changes, axis=1),
+        shrinkage_threshold=(2 - heaviness) * unit * noise * np.linalg.norm(changes, axis=1),
         cap=unit * cap,
         capped_share=capped_share,
         layer_count=tail.layer_count,

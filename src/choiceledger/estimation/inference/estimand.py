@@ -7,8 +7,9 @@ import math
 
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 
-# About the smallest separate group that a fit detects (journal/clipped-mean.md).
-_CAPPED_COUNT_AT_EPSILON_1 = 80
+# A group of outliers is detected from 6 to 7 standard deviations of the scores' noise, which is
+# about 15 residents at epsilon 1 (journal/clipped-mean.md).
+_CAPPED_COUNT_AT_EPSILON_1 = 100
 _MIN_RESIDENTS_PER_CAPPED_RESIDENT = 20
 
 

@@ -29,6 +29,8 @@ from choiceledger.queries.records import JobContext
 _BOUND_TOLERANCE = 1e-4
 # A search query is sealed without at most this share of the residents.
 _MAX_LATE_SHARE = 0.1
+# The step is damped along a layer whose signal is below this multiple of its noise.
+_DAMPED_SIGNAL_RATIO = 2.0
 
 
 @dataclass(frozen=True)
@@ -104,9 +106,10 @@ def infer_optimum(
     score, score_axes = derivatives.score, derivatives.score_axes
 
     gradient = derivatives.compute_gradient()
-    # The Hessian lacks the residents whom the scores barely detect. Their curvature is between
-    # zero, for an outlier, and their outer product, for a rare choice.
-    damping = derivatives.compute_tail_products()[1] / (2 * np.mean(basis.score_scales**2))
+    # A layer that is mostly noise must not move the estimate far. The gradient that this withholds
+    # counts as an error (journal/clipped-mean.md).
+    damping = derivatives.compute_tail_products(_DAMPED_SIGNAL_RATIO)[1]
+    damping /= 2 * np.mean(basis.score_scales**2)
     damped = hessian.floor_matrix() + damping
     damped += compute_step_penalty(scales, basis, hessian, gradient)
     step = solve_newton_step(basis, damped, gradient, scales.lower - centre, scales.upper - centre)
@@ -268,8 +271,7 @@ def _compute_gradient_covariance(
     step_remainders = derivatives.nonlinearity.compute_remainders(step)
     covariance: FloatArray = (
         axes @ score.covariance @ axes.T
-        # The curvature that damping stands for is taken as uniform from zero to twice its value.
-        + np.outer(withheld_gradient, withheld_gradient) / 3
+        + np.outer(withheld_gradient, withheld_gradient)
         + hessian.compose_matrix(hessian.variances @ (extrapolation @ hessian.vectors) ** 2)
         + np.outer(remainder, remainder)
         + derivatives.remainder_covariance

@@ -89,9 +89,11 @@ class PooledDerivatives:
         correction = self.negative_hessian.floor_matrix() @ self.offset
         return self.score_axes @ self.score.values + correction
 
-    def compute_tail_products(self) -> FloatArray:
+    def compute_tail_products(
+        self, signal_ratio: float = TUNING.marginal_signal_ratio
+    ) -> FloatArray:
         """Return both parts of `MeanEstimate.compute_tail_products`."""
-        products = np.array(self.score.compute_tail_products())
+        products = np.array(self.score.compute_tail_products(signal_ratio))
         return compute_sandwich_covariance(self.score_axes, products)
 
 

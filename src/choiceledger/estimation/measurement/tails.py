@@ -77,18 +77,20 @@ class MeanEstimate:
         indices = np.flatnonzero(self.release.layers[: self.layer_count] @ direction < 0)
         return float(self.release.knots[indices.max(initial=0)])
 
-    def compute_tail_products(self) -> tuple[FloatArray, FloatArray]:
+    def compute_tail_products(
+        self, signal_ratio: float = TUNING.marginal_signal_ratio
+    ) -> tuple[FloatArray, FloatArray]:
         """Return a lower bound on the detected tail's mean outer product, in two parts.
 
-        The first is of layers far above their noise, and the second of marginal ones. A matrix has
-        a fraction of the scores' budget, so it misses the residents of a marginal layer.
+        The first is of layers over signal_ratio times their noise, and the second of marginal ones.
+        A matrix has a fraction of the scores' budget, so it misses a marginal layer's residents.
         """
         tail = slice(BULK_LAYER_COUNT, self.layer_count)
         layers, norms = self.release.layers[tail], self._compute_signal_norms()[tail]
         directions = layers / np.linalg.norm(layers, axis=1, keepdims=True)
         variances = self.release.knots[tail] * norms
         ratios = norms / (self.release.noise[tail] * math.sqrt(layers.shape[1]))
-        marginal = variances / (1 + (ratios / TUNING.marginal_signal_ratio) ** 4)
+        marginal = variances / (1 + (ratios / signal_ratio) ** 4)
         return directions.T * (
             variances - marginal
         ) @ directions, directions.T * marginal @ directions

@@ -1,9 +1,11 @@
 """The estimate in which the influence of the most extreme residents is capped.
 
-It solves sum_i min(1, c / r_i) s_i = 0. Here s_i is resident i's weighted score, r_i is its norm
-sqrt(s_i' H^-1 s_i) under the negative Hessian H of all residents, and c is the smallest bound that
-at most capped_fraction of the r_i exceed. All are taken at the solution. Replicating every resident
-equally often changes neither c nor the estimate, so a survey stands for a resampled population.
+It solves sum_i min(1, c / r_i) s_i = 0. Here s_i is resident i's weighted score, and r_i is its
+norm sqrt(s_i' H^-1 s_i) under the negative Hessian H of all residents. With k = capped_fraction
+times their number, the cap c is the geometric mean of the r_i from rank k / 2 to rank 3 k / 2. The
+norm at a single rank would jump when a group's size passes k, and no private count is that precise
+(journal/clipped-mean.md). All are taken at the solution. Replicating every resident equally often
+changes neither c nor the estimate, so a survey stands for a resampled population.
 """
 
 from collections.abc import Callable
@@ -21,8 +23,6 @@ _MAX_ITERATION_COUNT = 200
 # The iteration converges linearly, so its last step must be shorter than a Newton step.
 _TOLERANCE_FACTOR = 0.1
 _MIN_TOLERANCE = 1e-4
-# Keeps (count / resident_count) * resident_count from rounding to below count.
-_COUNT_MARGIN = 1e-6
 
 
 def solve_capped_scores(
@@ -82,12 +82,20 @@ def _compute_factors(
     whitening = np.eye(len(is_free))[:, is_free] @ whitening
     whitened = plain.resident_scores @ whitening
     norms = np.linalg.norm(whitened, axis=1)
-    bound = np.sort(norms)[::-1][int(capped_fraction * len(norms) + _COUNT_MARGIN)]
+    bound = _compute_cap(norms, capped_fraction * len(norms))
     is_capped = norms > bound
     factors, gradients = np.ones(len(norms)), np.zeros_like(plain.resident_scores)
     factors[is_capped] = bound / norms[is_capped]
     gradients[is_capped] = whitened[is_capped] @ whitening.T / norms[is_capped, None] ** 2
     return factors, gradients
+
+
+def _compute_cap(norms: Array, capped_count: float) -> float:
+    """The resident with the i-th largest norm holds the ranks from i - 1 to i."""
+    weights = np.diff(np.arange(len(norms) + 1).clip(capped_count / 2, 3 * capped_count / 2))
+    if not weights[1:].any():
+        return float(norms.max())
+    return float(np.prod(np.sort(norms)[::-1] ** (weights / weights.sum())))
 
 
 def _apply_factors(

@@ -237,14 +237,18 @@ class _Rounds:
             member.hidden_share = min(member.hidden_share, hidden_share)
             member.add_variation(points[index], ratios, curvatures[index] if flags[index] else None)
         release, norms = releases["scores"], releases["score_norm"]
-        scores = estimate_clipped_mean(release, norms, capped_share=base.capped_share)
+        # A tail's direction is lost in the noise of a whole batch, but shows in each member's row.
+        lengths = np.linalg.norm(mixing.inverse, axis=1)
+        layers = release.layers.reshape(len(release.layers), len(members), -1)
+        rows = [replace(release, layers=x @ layers) for x in mixing.inverse / lengths[:, None]]
+        means = [estimate_clipped_mean(x, norms, capped_share=base.capped_share) for x in rows]
         mean_norm = max(estimate_mean_norm(norms), release.knots[0] / 8)
-        error = math.sqrt(np.mean(scores.error**2))
+        error = math.sqrt(np.average([np.mean(x.error**2) for x in means], weights=lengths**2))
         self.norm_factor = mean_norm / mixing.norm
         # A round with more budget detects more of the tail, and so has a higher cap.
         cap_factor = error / session.compute_noise(cost) / mean_norm
         self.cap_factor = max(cap_factor, self.cap_factor) if is_steering else cap_factor
-        self.knot_factor = max(scores.cap / mean_norm / 4, 1.0)
+        self.knot_factor = max(max(x.cap for x in means) / mean_norm / 4, 1.0)
         # Absent residents and departures affect a difference in proportion to its size.
         # The base's outage is in its outage_covariance, so only a change of it counts here.
         changed_share = (result.changed_count - base.changed_count) / result.eligible_count
@@ -257,12 +261,13 @@ class _Rounds:
             + compute_outage_ratios(changed_share, base.scales.active_fraction) ** 2
             + (1 / result.cohort_size - 1 / result.eligible_count)
         )
-        rows, variances = _unmix_rows(scores, mixing.inverse)
-        tails = mixing.inverse @ _list_tail_errors(scores, release).reshape(-1, *rows.shape)
-        for index, (member, point) in enumerate(zip(members, points, strict=True)):
-            loadings = np.kron(mixing.inverse[index], member.ridges)
-            tail = Tail(tails[:, index].T @ tails[:, index], scores.measure_biases(loadings))
-            member.add_gradient(point, rows[index], variances[index], tail)
+        for member, point, row, mean, length in zip(
+            members, points, rows, means, lengths, strict=True
+        ):
+            errors = length * _list_tail_errors(mean, row)
+            tail = Tail(errors.T @ errors, length * mean.measure_biases(member.ridges))
+            variance = length**2 * float(np.mean(mean.error**2))
+            member.add_gradient(point, length * mean.values, variance, tail)
             square = self.norm_factor**2 * np.mean(member.compute_offset(point) ** 2)
             member.absence_variance = float(2 * absence_factor * square)
 
