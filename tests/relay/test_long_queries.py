@@ -71,7 +71,11 @@ def start_long_query(node_name):
 @pytest.mark.parametrize("pause_ms", [8000, 30_000])
 def test_long_query_waits_for_a_paused_node_that_it_cannot_spare(pause_ms):
     system, node, job = start_long_query(LARGE_NODE_NAME)
-    system.run_for(pause_ms)
+    system.run_for(NODE_TIMEOUT_MS + 200)
+    messages = []
+    system.filter_message = lambda _, name, each: not messages.extend([each] * (name == node.name))
+    system.run_for(pause_ms - NODE_TIMEOUT_MS - 200)
+    assert not any(isinstance(each, NodeQuery) for each in messages)
     node.resume()
     system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 12_000, 100)
     assert job.steps[0].node_count == 6

@@ -97,8 +97,13 @@ class Aggregation:
         )
 
     def admit_transfer(self, name: str, now_ms: float) -> bool:
-        """Return whether to send name the query now. A long one is repeated seldom."""
-        if is_due := now_ms >= self._repeat_times_ms.get(name, now_ms):
+        """Return whether to send name the query now. A long one is repeated seldom.
+
+        A suspended node reads nothing, and TCP closes a link whose window stays full.
+        """
+        if is_due := name not in self.suspended and now_ms >= self._repeat_times_ms.get(
+            name, now_ms
+        ):
             self._repeat_times_ms[name] = now_ms + self._repeat_delay_ms
         return is_due
 
