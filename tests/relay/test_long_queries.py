@@ -1,17 +1,20 @@
 """Queries that take minutes, or seconds on a slow link."""
 
+from random import Random
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs.records import JobState
-from choiceledger.protocol.queries import NodeQuery, QueryBatch
+from choiceledger.protocol.presence import NodeHeartbeat
+from choiceledger.protocol.queries import NodeAnswer, NodeQuery, QueryBatch
 from choiceledger.queries.records import QueryPlan
 from choiceledger.relay.core import NODE_TIMEOUT_MS
 from tests.deterministic import fixtures
 from tests.deterministic.loaded_system import LARGE_NODE_NAME, SMALL_NODE_NAME, LoadedSystem
-from tests.relay.support import ANSWER_B, BATCH, SESSIONS, SUM_OF_BOTH, Relay
+from tests.relay.support import ANSWER_B, BATCH, SESSIONS, SUM_OF_BOTH, VIEW, Relay, encode_word
 
 
 def test_node_that_sends_a_long_answer_is_not_silent():
@@ -124,3 +127,35 @@ def test_job_keeps_a_larger_margin_of_nodes_only_after_long_queries(
     system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 60_000, 100)
     openings = system.list_entries(entries.QueryOpened)
     assert [each.minimum_node_count for each in openings] == expected_counts
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_nodes_that_fall_silent_and_return_are_added_at_most_once(seed):
+    generator, relay = Random(seed), Relay()
+    names = "a", "b", "c"
+    relay.core.connect_node("c")
+    relay.core.receive_from_node("c", NodeHeartbeat(VIEW.view_id, 5, VIEW.query_version))
+    nodes, query = (*BATCH.nodes, ("c", 5, 1)), replace(BATCH.query, index=11, hash=b"long")
+    batch = replace(BATCH, query=query, nodes=nodes, eligibility=bytes(4), timeout_ms=60_000)
+    relay.core.receive_from_operator("leader", batch)
+    relay.advance_time(10_000, generator.sample(names[:2], 1))
+    for _ in range(20):
+        name, session_index, size = generator.choice(nodes)
+        match generator.randrange(7):
+            case 0 | 1:
+                answer = NodeAnswer(
+                    b"long", session_index, bytes(size), encode_word(1, session_index)
+                )
+                relay.core.receive_from_node(name, answer)
+            case 2 | 3:
+                heartbeat = NodeHeartbeat(VIEW.view_id, session_index, VIEW.query_version)
+                relay.core.receive_from_node(name, heartbeat)
+            case 4:
+                relay.core.receive_from_operator("leader", batch)
+            case 5:
+                relay.advance_time(generator.choice([100, 3100]), [])
+            case 6 if generator.random() < 0.2:
+                relay.core.disconnect_node(name)
+    relay.advance_time(25_000, [])
+    [result] = {each for each in relay.sums if each.query_hash == b"long"}
+    assert int.from_bytes(result.masked_sum[:8], "little") == sum(result.has_answered)

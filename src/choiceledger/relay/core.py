@@ -120,8 +120,8 @@ class RelayCore:
         if name in self._nodes:
             self._set_session(name, 0)
             for aggregation in self._aggregations.values():
-                if aggregation.suspended.pop(name, None):
-                    self._report_if(aggregation.drop_nodes([name]), aggregation)
+                aggregation.suspended.pop(name, None)
+                self._report_if(aggregation.drop_nodes([name]), aggregation)
             self._disconnected_message_ms[name] = self._nodes.pop(name).last_message_ms
             if len(self._disconnected_message_ms) > _MAX_DISCONNECTED_NODE_COUNT:
                 del self._disconnected_message_ms[next(iter(self._disconnected_message_ms))]
@@ -368,6 +368,8 @@ class RelayCore:
 
     def _handle_answer(self, name: str, answer: NodeAnswer) -> None:
         aggregation = self._aggregations.get(answer.query_hash)
+        if aggregation:  # The answer of a node that returns may precede its heartbeat.
+            aggregation.resume_node(name, answer.session_index)
         if aggregation and aggregation.is_corrupt(name, answer):
             self._report_corrupt_transfer(name, aggregation.batch.query.index)
             if aggregation.admit_repeat(name):
