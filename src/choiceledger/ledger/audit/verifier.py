@@ -86,9 +86,16 @@ class AuditReport(msgspec.Struct, frozen=True):
 class Replay:
     """One replay of an export. Construction checks the hashes and the head's signature."""
 
-    def __init__(self, file: BinaryIO, expected_genesis_hash: bytes | None = None) -> None:
+    def __init__(
+        self,
+        file: BinaryIO,
+        expected_genesis_hash: bytes | None = None,
+        keeps_participations: bool = True,
+    ) -> None:
+        """Without keeps_participations, `state` lacks what ended jobs charged each resident."""
         self._file = file
         self.state = LedgerState()
+        self.state.jobs.archive.stores_blocks = keeps_participations
         self.rejected_entry_count = self.corrupt_entry_count = 0
         # A first pass keeps unauthenticated entries away from the state machine.
         reader = ExportReader(file)
@@ -170,7 +177,7 @@ def verify_export(
 
     Without expected_genesis_hash, a consistent ledger of any consortium passes.
     """
-    replay = Replay(file, expected_genesis_hash)
+    replay = Replay(file, expected_genesis_hash, keeps_participations=False)
     counts = Counter(type(entry).__name__ for entry in replay.apply_entries(report_progress))
     state = replay.state
     summaries, checked_step_count = [], 0

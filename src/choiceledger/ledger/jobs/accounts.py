@@ -119,9 +119,7 @@ class Accounts:
         common_code = np.median(sample).astype(codes.dtype) if len(sample) else 0
         if common_value := values[common_code]:
             for block in iterate_blocks(len(flags)):
-                amounts = flags[block].astype(np.int64)
-                amounts *= common_value
-                totals[block] += amounts
+                totals[block] += flags[block] * common_value
         if (values == common_value).all():
             return
         rows = np.flatnonzero(flags & (codes != common_code))
@@ -174,7 +172,7 @@ class Reservations:
         amounts = np.zeros(len(rows), np.int64)
         if len(rows := rows[: rows.searchsorted(len(self.is_full))]):
             costs = accounts.compute_costs(self.rho_units)
-            amounts[: len(rows)] = costs[accounts.codes[rows]] * self.is_full[rows]
+            amounts[: len(rows)] = costs.take(accounts.codes.take(rows)) * self.is_full.take(rows)
             positions = rows.searchsorted(self.partial_rows)
             is_listed = rows.take(positions, mode="clip") == self.partial_rows
             amounts[positions[is_listed]] = self.partial_amounts[is_listed]

@@ -105,10 +105,12 @@ class JobArchive:
 
     Attributes:
         error: the first failure that suggests damage. The archive must then be rebuilt.
+        stores_blocks: if false, later jobs are stored as if they had charged nobody.
     """
 
     def __init__(self, path: Path | str = "", is_read_only: bool = False) -> None:
         self.error: ArchiveError | None = None
+        self.stores_blocks = True
         self.read_job = functools.lru_cache(_CACHED_JOB_COUNT)(self._read_job)
         self._decoded_blocks: dict[int, dict[int, _Block | None]] = {}
         self._block_counts: dict[int, int] = {}
@@ -130,7 +132,7 @@ class JobArchive:
         if self._is_read_only:
             return  # The process that writes the archive has applied the same entry already.
         codes, outcomes = job.accounts.codes, job.accounts.list_outcomes()
-        resident_count = len(codes) if job.spent_rho_units or job.refused else 0
+        resident_count = len(codes) * bool(job.spent_rho_units or job.refused) * self.stores_blocks
         blocks = [
             _encode_block(codes[start : start + _BLOCK_RESIDENT_COUNT], outcomes)
             for start in range(0, resident_count, _BLOCK_RESIDENT_COUNT)

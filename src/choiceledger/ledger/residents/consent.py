@@ -31,7 +31,7 @@ from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
 _NO_EXPIRY_MS = np.iinfo(np.int64).max
 _MAX_CACHED_USE_COUNT = 32
 # Several passes over one block of the columns find it in the CPU cache.
-_BLOCK_ROW_COUNT = 2**15
+_BLOCK_ROW_COUNT = 2**16
 _NO_ROWS = np.zeros(0, np.int32)
 _SAMPLE_DOMAIN = b"choiceledger/holdout/v1"
 _COLUMN_TYPES = {
@@ -211,8 +211,11 @@ class ConsentTable:
             is_permitted = np.array(
                 [scope.permits_use(use, self._rules) for scope in scopes], np.bool_
             )
-            self._permissions[use] = is_permitted.take(self["scope_index"])
-        consent: NDArray[np.bool_] = self._permissions[use] & ~self["is_revoked"]
+            # take() converts its indices to 8 bytes a row, so it gets one block at a time.
+            flags = self._permissions[use] = np.empty(len(self), np.bool_)
+            for block in iterate_blocks(len(self)):
+                flags[block] = is_permitted.take(self["scope_index"][block])
+        consent: NDArray[np.bool_] = self._permissions[use] > self["is_revoked"]
         if time_ms >= self._min_expiry_ms:
             consent &= self["expires_at_ms"] > time_ms
         if use.sample != "all":

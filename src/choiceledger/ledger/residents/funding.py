@@ -257,7 +257,7 @@ class Funding:
 
     def _exclude_refused(self, job: Job, consenting: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """A refusal is final."""
-        return consenting & ~job.accounts.is_refused if job.refused else consenting
+        return consenting > job.accounts.is_refused if job.refused else consenting
 
     def _fund_residents(
         self, job: Job, codes: NDArray[np.integer], unreserved: NDArray[np.int64], rho_units: int
@@ -327,7 +327,7 @@ class Funding:
             population.columnless_nodes = create_bitmap(np.flatnonzero(availability))
         if job.admits_residents:
             return exclusions
-        rows = np.flatnonzero(consenting & ~extend_column(population.members, len(consenting)))
+        rows = np.flatnonzero(consenting > extend_column(population.members, len(consenting)))
         nodes = self._consent["node_index"][rows]
         count = _count(np.isin(nodes, list(population.columnless_nodes))) if len(rows) else 0
         population.joined_count = len(rows) - count

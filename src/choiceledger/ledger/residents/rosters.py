@@ -72,5 +72,11 @@ class NodeRuns:
 
     def count_flags(self, flags: NDArray[np.bool_], node_count: int) -> NDArray[np.intp]:
         """Return how many of each node's residents are flagged."""
-        counts = np.add.reduceat(flags.view(np.uint8), self._starts, dtype=np.int32)
+        packed = np.packbits(flags, bitorder="little")
+        words = np.pad(packed, (0, 8 - len(packed) % 8)).view("<u8")
+        # Flags before each bound: those of the earlier words, and of the bound's own word.
+        word_indices, bit_indices = np.divmod(np.append(self._starts, len(flags)), 64)
+        totals = np.cumulative_sum(np.bitwise_count(words), dtype=np.intp, include_initial=True)
+        masks = (np.uint64(1) << bit_indices.astype(np.uint64)) - np.uint64(1)
+        counts = np.diff(totals[word_indices] + np.bitwise_count(words[word_indices] & masks))
         return np.bincount(self._nodes, counts, node_count).astype(np.intp)
