@@ -201,3 +201,18 @@ def test_erasure_binds_the_node_that_has_the_resident_but_only_after_a_forced_re
     restored.charge_everyone(7)
     assert restored.state.registry.nodes[0].erased_indices == (0,)
     assert restored.spent[:2].tolist() == [0, 7]
+
+
+def test_changed_rows_are_complete_beyond_the_recent_changes_and_after_a_snapshot(monkeypatch):
+    monkeypatch.setattr(
+        "choiceledger.ledger.residents.resident_histories._MAX_RECENT_CHANGE_COUNT", 2
+    )
+    ledger, indices = RestorableLedger(), []
+    for row in range(6):
+        indices.append(ledger.state.applied_index)
+        ledger.revoke_consent(row)
+        for first_row, index in enumerate(indices):
+            rows = ledger.state.histories.list_changed_rows(index)
+            assert sorted(rows) == list(range(first_row, row + 1))
+        if row == 3:
+            ledger.restore_from_snapshot()

@@ -3,6 +3,7 @@
 Fields are stored by name, so a later release can add one with a default and still read a cache.
 """
 
+import secrets
 from array import array
 from typing import Any, TypeVar
 
@@ -15,6 +16,9 @@ from pyroaring import BitMap
 # also when an array gains a field, because the earlier release would adopt a cache and then fail.
 CACHE_FORMAT_VERSION = 5
 
+# MessagePack writes a byte string of at least this size with this prefix.
+_MIN_VIEW_BYTES, _BIN32_PREFIX = 2**16, b"\xc6"
+
 _Record = TypeVar("_Record")
 
 
@@ -22,8 +26,24 @@ def encode_record(record: object) -> bytes:
     return msgspec.msgpack.encode(record, enc_hook=_encode_value)
 
 
-def append_record(record: object, buffer: bytearray) -> None:
-    msgspec.msgpack.Encoder(enc_hook=_encode_value).encode_into(record, buffer, -1)
+def encode_record_parts(record: object) -> list[bytes | memoryview]:
+    """Return the bytes of encode_record in parts. Those of large arrays are views, not copies."""
+    marker, views = secrets.token_bytes(16), []
+
+    def encode_value(value: object) -> object:
+        encoded = _encode_value(value)
+        if not isinstance(encoded, tuple) or len(encoded[1]) < _MIN_VIEW_BYTES:
+            return encoded
+        views.append(encoded[1])
+        return encoded[0], msgspec.Raw(_BIN32_PREFIX + len(encoded[1]).to_bytes(4) + marker)
+
+    content = msgspec.msgpack.encode(record, enc_hook=encode_value)
+    parts, start = list[bytes | memoryview](), 0
+    for view in views:
+        stop = content.index(marker, start)
+        parts += memoryview(content)[start:stop], view
+        start = stop + len(marker)
+    return [*parts, memoryview(content)[start:]]
 
 
 def decode_record(encoded: bytes | memoryview, record_type: type[_Record]) -> _Record:

@@ -12,7 +12,7 @@ import hashlib
 import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION, append_record, decode_record
+from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION, decode_record, encode_record_parts
 from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.state import LedgerState
 
@@ -24,12 +24,16 @@ class SnapshotError(ChoiceLedgerError):
     """A snapshot is damaged or has another format version."""
 
 
-def encode_snapshot(state: LedgerState) -> bytearray:
-    encoded = bytearray(_MAGIC.ljust(_CONTENT_OFFSET))
-    append_record(state, encoded)
-    checksum = hashlib.sha256(memoryview(encoded)[_CONTENT_OFFSET:]).digest()
-    encoded[len(_MAGIC) : _CONTENT_OFFSET] = checksum
-    return encoded
+def encode_snapshot(state: LedgerState) -> bytes:
+    return b"".join(encode_snapshot_parts(state))
+
+
+def encode_snapshot_parts(state: LedgerState) -> list[bytes | memoryview]:
+    """The parts share memory with state, so they are valid only until it changes."""
+    parts, checksum = encode_record_parts(state), hashlib.sha256()
+    for part in parts:
+        checksum.update(part)
+    return [_MAGIC + checksum.digest(), *parts]
 
 
 def decode_snapshot(encoded: bytes, archive: JobArchive) -> LedgerState:

@@ -16,6 +16,8 @@ grant of a link that had been replaced. Once that is known, the consent is revok
 Erasures are final. One binds whichever node has the resident in this log.
 """
 
+import itertools
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -40,6 +42,7 @@ RequestIndices = dict[bytes, dict[RequestKey, int]]
 
 _GRANT = entries.Grant.__name__
 _BATCH_BYTES = 32 * 1024
+_MAX_RECENT_CHANGE_COUNT = 4096
 
 
 @dataclass(eq=False, repr=False)
@@ -75,6 +78,9 @@ class HistoryTable:
         self._consent = consent
         self._registry = registry
         self._request_indices = request_indices
+        # The log index and the row of every change after _recent_start_index.
+        self._recent_changes = deque[tuple[int, int]]()
+        self._recent_start_index = self.last_change_index
 
     @property
     def recovery_number(self) -> int:
@@ -90,6 +96,16 @@ class HistoryTable:
         if (row := self._consent.find_resident(public_key)) is not None:
             self.change_indices = self._extend_column(self.change_indices)
             self.change_indices[row] = self.last_change_index = index
+            self._recent_changes.append((index, row))
+            if len(self._recent_changes) > _MAX_RECENT_CHANGE_COUNT:
+                self._recent_start_index, _ = self._recent_changes.popleft()
+
+    def list_changed_rows(self, index: int) -> NDArray[np.intp]:
+        """Return the rows whose rule has changed after the log index. A row may repeat."""
+        if index < self._recent_start_index:
+            return np.flatnonzero(self.change_indices > index)
+        changes = itertools.takewhile(lambda each: each[0] > index, reversed(self._recent_changes))
+        return np.array([row for _, row in changes], np.intp)
 
     def replace_link(
         self, row: int, node_name: str, statement: entries.LinkReplaced, index: int

@@ -91,7 +91,7 @@ class HistoryServer:
         state, index = self._ledger.state, self._checked_index
         self._checked_index, histories = state.applied_index, state.histories
         if histories.last_change_index > index:
-            rows = np.flatnonzero(histories.change_indices > index)
+            rows = histories.list_changed_rows(index)
             for node_index in np.unique(state.consent["node_index"][rows]).tolist():
                 if (name := state.registry.nodes[node_index].name) in self._requests:
                     self._urgent_names[name] = None

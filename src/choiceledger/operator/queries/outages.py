@@ -39,8 +39,8 @@ _RETURN_PAUSE_FRACTION = 0.2
 # Smaller changes in the share of missing residents are the ordinary churn of a large consortium.
 _MIN_RETURNED_SHARE = 0.0025
 _MIN_REPORTED_SHARE = 0.01
-# A decision takes time for each node, so a waiting job repeats it every 40 ms among 2,000.
-_NODES_CHECKED_PER_MS = 50
+# A decision takes time for each node, so waiting jobs together make one every 40 ms among 2,000.
+_NODES_CHECKED_PER_MS, _MIN_CHECK_INTERVAL_MS = 50, 5
 # A consortium of 2,000 nodes adds an entry every 200 s at most.
 _ABSENCE_INTERVAL_MS_PER_NODE = 100
 
@@ -125,7 +125,10 @@ class OutageGate:
         """Return whether a job without queries may open one. Otherwise it may be paused."""
         if self._ledger.now_ms >= self._admission_due_ms:
             self._is_admitted = self._decide_admission(job, time_ms)
-            interval_ms = len(self._ledger.state.registry.nodes) / _NODES_CHECKED_PER_MS
+            state = self._ledger.state
+            interval_ms = len(state.registry.nodes) / _NODES_CHECKED_PER_MS
+            interval_ms = max(interval_ms, _MIN_CHECK_INTERVAL_MS)
+            interval_ms *= 1 + len(state.jobs.list_competitors(job))
             self._admission_due_ms = self._ledger.now_ms + interval_ms
         return self._is_admitted
 

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from choiceledger.base.runtime import isolate_forked_child
 from choiceledger.ledger.jobs.archive import ArchiveError, JobArchive
-from choiceledger.ledger.snapshot import SnapshotError, decode_snapshot, encode_snapshot
+from choiceledger.ledger.snapshot import SnapshotError, decode_snapshot, encode_snapshot_parts
 from choiceledger.ledger.state import LedgerState
 from choiceledger.transport.files import open_file_atomically
 
@@ -41,12 +41,13 @@ def read_snapshot_file(directory: Path) -> bytes:
         return b""
 
 
-def _write_incrementally(path: Path, content: bytes | bytearray) -> None:
+def _write_incrementally(path: Path, parts: Iterable[bytes | memoryview]) -> None:
     """The log's next fsync waits for the writes that the disk has queued, so keep those few."""
     with open_file_atomically(path) as file:
-        for start in range(0, len(content), _SYNC_INTERVAL_BYTES):
-            file.write(content[start : start + _SYNC_INTERVAL_BYTES])
-            os.fsync(file)
+        for part in parts:
+            for start in range(0, len(part), _SYNC_INTERVAL_BYTES):
+                file.write(part[start : start + _SYNC_INTERVAL_BYTES])
+                os.fsync(file)
 
 
 class CacheFiles:
@@ -108,7 +109,7 @@ class CacheFiles:
         """Exit with 0, or with the errno of the failure."""
         try:
             isolate_forked_child()
-            _write_incrementally(self._path, encode_snapshot(state))
+            _write_incrementally(self._path, encode_snapshot_parts(state))
             os._exit(0)
         except OSError as error:
             os._exit(error.errno or errno.EIO)
