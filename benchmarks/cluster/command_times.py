@@ -1,27 +1,28 @@
 """Time the commands of a study through the command line and through the Python API.
 
-python -m benchmarks.cluster.command_times CLUSTER/client.toml POPULATION/model.toml
+python -m benchmarks.cluster.command_times --preset town --residents 2000 --seed 77
 
-The cluster holds the preset town, city or metro. The interfaces alternate. The Python client stays
-open, so only its first call of a method includes imports. The fit spends rho 0.02, and each
-repeat 0.025. The second `predict` is an appraisal by segment.
+It writes a population, and starts a cluster of four nodes and one operator on it. The interfaces
+alternate. The Python client stays open, so only its first call of a method includes imports.
+Allowances are raised, and the budgets give the noise that epsilon 1 has with 20,000 residents.
 """
 
 import os
 import statistics
+import subprocess
+import sys
 import time
-from pathlib import Path
 
 import click
+import pandas as pd
 
 from benchmarks.cluster.local_clusters import time_command
 from choiceledger import Client
 from choiceledger.simulation.local.workspace import open_workspace
 
-ROW_FORMAT = "{:<14}{:<24}{:<24}{}"
-BUDGET = {"purpose": "planning", "epsilon": 0.3}
-BUDGET_ARGUMENTS = [f"--{name}={value}" for name, value in BUDGET.items()]
+ROW_FORMAT = "{:<32}{:<26}{}"
 TABLES = ["count by rain", "share choice by rain", "mean time_drive by choice"]
+QUANTILES, BETWEEN = "quantiles 0.1, 0.5, 0.9 of time_drive by rain", ("rain == 0", "rain == 1")
 TERMS = {"b_high_income": ("bike", "income > 1"), "b_long_wait": ("transit", "wait_transit > 10")}
 SCENARIOS = {"fare": "cost_transit", "wait": "wait_transit", "road": "time_drive"}
 APPRAISAL = {
@@ -33,81 +34,153 @@ APPRAISAL = {
 RATIO = "b_time + b_wait", "b_cost"
 
 
-def list_operations(client, model_path, fit, directory):
-    """Return each operation as its command's arguments and as a call that gives the same output."""
+def list_operations(client, population, epsilon, directory):
+    """Return by title each command's arguments, and a call with the same output, or None.
+
+    The jobs `first` and `second` must be fits of the population's model.
+    """
+    budget, fit = {"purpose": "planning", "epsilon": epsilon}, "first"
+    model_path, config = population / "model.toml", f"--config={directory}/cluster/client.toml"
+    job = [*(f"--{name}={value}" for name, value in budget.items()), config]
     names = [name for name in client.get_result(fit).estimates if "." not in name]
     models = [fit, *(f"{fit}: {name} = 0" for name in names[-3:])]
     terms = {name: dict([term]) for name, term in TERMS.items()}
     term_options = [f"--term={name} = {mode}: {text}" for name, (mode, text) in TERMS.items()]
     scenarios = {name: {column: f"0.8 * {column}"} for name, column in SCENARIOS.items()}
-    scenario_options = [
-        f"--scenario={name}: {column} = 0.8 * {column}" for name, column in SCENARIOS.items()
-    ]
-    appraisal_options = [f"--{name}={value}" for name, value in APPRAISAL.items()]
-    export_path, report_path = directory / "coefficients.csv", directory / "report.html"
-    return [
-        (["columns"], client.get_columns),
-        (["plan", model_path, *BUDGET_ARGUMENTS], lambda: client.plan(model_path, **BUDGET)),
-        (["tabulate", *TABLES, *BUDGET_ARGUMENTS], lambda: client.tabulate(TABLES, **BUDGET)),
-        (
-            ["screen", fit, *term_options, *BUDGET_ARGUMENTS],
-            lambda: client.screen(fit, terms, **BUDGET),
+    changes = [f"--scenario={name}: {x} = 0.8 * {x}" for name, x in SCENARIOS.items()]
+    appraisal = [f"--{name}={value}" for name, value in APPRAISAL.items()]
+    diaries = sorted((population / "diaries").iterdir())
+    largest = max(diaries, key=lambda path: path.stat().st_size)
+    output, report, ledger = (directory / x for x in ("modes.csv", "report.html", "ledger.export"))
+
+    def predict_locally():
+        return client.predict_on(fit, pd.read_parquet(largest), scenarios=scenarios)
+
+    def import_package():
+        subprocess.run([sys.executable, "-c", "from choiceledger import Client"], check=True)
+
+    return {
+        "start-up": (["--version"], import_package),
+        "columns": (["columns", config], client.get_columns),
+        "plan": (["plan", model_path, *job], lambda: client.plan(model_path, **budget)),
+        "tabulate": (["tabulate", *TABLES, *job], lambda: client.tabulate(TABLES, **budget)),
+        "tabulate --between": (
+            ["tabulate", "share choice", "--between", *BETWEEN, *job],
+            lambda: client.tabulate("share choice", between=BETWEEN, **budget),
         ),
-        (
-            ["validate", fit, "--by=rain", *BUDGET_ARGUMENTS],
-            lambda: client.validate(fit, "rain", **BUDGET),
+        "tabulate quantiles": (
+            ["tabulate", QUANTILES, *job],
+            lambda: client.tabulate(QUANTILES, **budget),
         ),
-        (
-            ["predict", fit, *scenario_options, *BUDGET_ARGUMENTS],
-            lambda: client.predict(fit, scenarios=scenarios, **BUDGET),
+        "screen": (
+            ["screen", fit, *term_options, *job],
+            lambda: client.screen(fit, terms, **budget),
         ),
-        (
-            ["predict", fit, *scenario_options, *appraisal_options, *BUDGET_ARGUMENTS],
-            lambda: client.predict(fit, scenarios=scenarios, **APPRAISAL, **BUDGET),
+        "compare": (
+            ["compare", fit, "second", *job],
+            lambda: client.compare(fit, "second", **budget),
         ),
-        (["calibrate", fit, *BUDGET_ARGUMENTS], lambda: client.calibrate(fit, **BUDGET)),
-        (["job", "ratio", fit, *RATIO], lambda: client.get_result(fit).compute_ratio(*RATIO)),
-        (
-            ["job", "restrict", fit, "--drop", names[-1]],
+        "validate": (
+            ["validate", fit, "--by=rain", *job],
+            lambda: client.validate(fit, "rain", **budget),
+        ),
+        "calibrate": (["calibrate", fit, *job], lambda: client.calibrate(fit, **budget)),
+        "elasticities": (
+            ["elasticities", fit, *SCENARIOS.values(), *job],
+            lambda: client.estimate_elasticities(fit, [*SCENARIOS.values()], **budget),
+        ),
+        "predict": (
+            ["predict", fit, *changes, *job],
+            lambda: client.predict(fit, scenarios=scenarios, **budget),
+        ),
+        "predict an appraisal": (
+            ["predict", fit, *changes, *appraisal, *job],
+            lambda: client.predict(fit, scenarios=scenarios, **APPRAISAL, **budget),
+        ),
+        "predict --on": (["predict", fit, *changes, "--on", largest, config], predict_locally),
+        "predict --on --output": (
+            ["predict", fit, *changes, "--on", largest, "--output", directory / "p.csv", config],
+            lambda: predict_locally().probabilities,
+        ),
+        "job show": (["job", "show", fit, config], lambda: client.get_result(fit)),
+        "job ratio": (
+            ["job", "ratio", fit, *RATIO, config],
+            lambda: client.get_result(fit).compute_ratio(*RATIO),
+        ),
+        "job restrict": (
+            ["job", "restrict", fit, "--drop", names[-1], config],
             lambda: client.get_result(fit).restrict(drop=names[-1]),
         ),
-        (["job", "table", *models], lambda: client.create_table(models)),
-        (
-            ["job", "export", fit, export_path],
-            lambda: client.get_result(fit).export_coefficients(export_path),
+        "job table": (["job", "table", *models, config], lambda: client.create_table(models)),
+        "job export": (
+            ["job", "export", fit, output, "--format=activitysim", config],
+            lambda: client.get_result(fit).export_activitysim(output),
         ),
-        (["job", "report", fit, report_path], lambda: client.write_report(fit, report_path)),
-    ]
+        "job report": (
+            ["job", "report", fit, report, config],
+            lambda: client.write_report(fit, report),
+        ),
+        "pooled": (["pooled", model_path, *diaries, "--threads=2"], None),
+        "audit export": (["audit", "export", ledger, config], None),
+        "audit verify": (["audit", "verify", ledger], None),
+        "node import": (
+            ["node", "import", directory / "cluster/data" / largest.stem, largest, "--replace"],
+            None,
+        ),
+    }
+
+
+def time_call(call):
+    start_time = time.monotonic()
+    repr(call())
+    return time.monotonic() - start_time
 
 
 def format_seconds(values):
+    if not values:
+        return "-"
     return f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
 
 
+def start_cluster(workspace, options):
+    """Return the population's directory."""
+    population = workspace.directory / "population"
+    time_command(workspace, "synth", *options, "--node-count=4", "--output", population)
+    residents = pd.read_csv(population / "residents.csv").assign(epsilon_allowance=1e5)
+    residents.to_csv(population / "residents.csv", index=False)
+    options = "--population", population, "--operators=1"
+    time_command(workspace, "local", "up", workspace.directory / "cluster", *options)
+    return population
+
+
 @click.command(help=__doc__)
-@click.argument("config_path", type=click.Path(exists=True, path_type=Path))
-@click.argument("model_path", type=click.Path(exists=True, path_type=Path))
-@click.option("--fit", metavar="JOB", help="A converged fit of the model; by default a new one.")
+@click.option("--preset", type=click.Choice(["town", "city"]), default="town", show_default=True)
+@click.option("--residents", "resident_count", default=2000, show_default=True)
+@click.option("--seed", default=77, show_default=True)
 @click.option("--repeats", "repeat_count", default=3, show_default=True)
-@click.option("--command", "names", multiple=True, help="Time only this command. Repeatable.")
-def time_operations(config_path, model_path, fit, repeat_count, names):
-    click.echo(ROW_FORMAT.format("Command", "Command line, s", "Python, s", "Gap of medians, s"))
-    with Client(config_path, progress=False) as client, open_workspace() as workspace:
-        fit = fit or client.fit(model_path, purpose="planning", epsilon=1).job_id
-        for arguments, call_method in list_operations(client, model_path, fit, workspace.directory):
-            name = " ".join(arguments[: 2 if arguments[0] == "job" else 1])
-            if names and name not in names:
-                continue
-            command_seconds, method_seconds = [], []
-            for _ in range(repeat_count):
-                command_seconds.append(time_command(workspace, *arguments, "--config", config_path))
-                start_time = time.monotonic()
-                repr(call_method())
-                method_seconds.append(time.monotonic() - start_time)
-            gap = statistics.median(command_seconds) - statistics.median(method_seconds)
-            cells = map(format_seconds, (command_seconds, method_seconds))
-            click.echo(ROW_FORMAT.format(name, *cells, f"{gap:.2f}"))
-    click.echo(f"Load average {os.getloadavg()[0]:.1f} on {os.cpu_count()} cores")
+@click.option("--command", "titles", multiple=True, help="Time only this row. Repeatable.")
+def time_operations(preset, resident_count, seed, repeat_count, titles):
+    click.echo(ROW_FORMAT.format("Command", "Command line, s", "Python, s"))
+    with open_workspace() as workspace:
+        options = f"--preset={preset}", f"--residents={resident_count}", f"--seed={seed}"
+        population, epsilon = start_cluster(workspace, options), 20_000 / resident_count
+        with Client(workspace.directory / "cluster/client.toml", progress=False) as client:
+            budget = {"purpose": "planning", "epsilon": 3 * epsilon}
+            seconds = [
+                time_call(lambda: client.fit(population / "model.toml", job_id="first", **budget)),
+                time_call(lambda: client.extend("first", job_id="second", **budget)),
+            ]
+            for title, value in zip(("fit", "job extend"), seconds, strict=True):
+                click.echo(ROW_FORMAT.format(title, "-", format_seconds([value])))
+            operations = list_operations(client, population, epsilon, workspace.directory)
+            for title in titles or operations:
+                (arguments, call), command_seconds, call_seconds = operations[title], [], []
+                for _ in range(repeat_count):
+                    command_seconds.append(time_command(workspace, *arguments))
+                    call_seconds += [time_call(call)] if call else []
+                cells = map(format_seconds, (command_seconds, call_seconds))
+                click.echo(ROW_FORMAT.format(title, *cells))
+    click.echo(f"{len(os.sched_getaffinity(0))} cores; load average {os.getloadavg()[0]:.1f}")
 
 
 if __name__ == "__main__":
