@@ -54,6 +54,8 @@ def root_command() -> None:
 def main() -> None:
     # Matrices here are small, and a BLAS thread pool in each of thousands of processes is not.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # httpx imports its own optional command line, with Rich and Pygments: a fifth of a start-up.
+    sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]
     for stream in (sys.stdout, sys.stderr):
         # Windows gives a redirected stream a legacy encoding, which lacks most characters.
         if isinstance(stream, io.TextIOWrapper):

@@ -33,9 +33,6 @@ from choiceledger.tasks.requests import GivenCoefficients, create_weight
 if TYPE_CHECKING:
     import pandas as pd
 
-# The predictor sums by resident. Groups of this many trips stand in for them.
-_GROUP_SIZE = 64
-
 
 def create_given_model(
     model: ModelSource,
@@ -185,7 +182,7 @@ def predict_locally(
     for name in list_needed_columns(prediction):
         if compute_name_key(name) not in keys:
             raise JobError(f"the trips have no column {name!r}{suggest_name(name, trips.columns)}")
-    trips = Diaries(np.r_[0:count:_GROUP_SIZE, count], trips.columns, trips.labels)
+    trips = Diaries(np.array([0, count]), trips.columns, trips.labels)
     weight_key = compute_name_key(prediction.model.weight_column or "")
     columns = dictionary.columns if dictionary else ()
     trips = apply_constraints(trips, (x for x in columns if compute_name_key(x.name) != weight_key))

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,9 +20,12 @@ from choiceledger.tasks.common.models import ModelAnalysis, select_columns, sele
 from choiceledger.tasks.common.segments import Segmentation, SegmentSums
 from choiceledger.tasks.handlers import Flags, Rows
 
-# Simulation errors average out over the cohort, so these are totals for the cohort.
-_COHORT_DRAW_COUNT, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT = 2**18, 2, 512
-_COHORT_GRADIENT_TRIP_COUNT = 2**17
+# Simulation errors average out over the cohort, so these are totals for the cohort. The draws are
+# for one trip of each resident (journal/client-commands.md).
+_COHORT_DRAW_COUNT, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT = 2**16, 2, 512
+_COHORT_GRADIENT_TRIP_COUNT = 2**15
+# The same totals for trips that the user holds. Their segments may be far smaller than a job's.
+_LOCAL_DRAW_COUNT, _LOCAL_GRADIENT_TRIPS_PER_SEGMENT = 2**20, 2**11
 # In standard errors of the parameters.
 _GRADIENT_STEP = 1e-3
 _CHUNK_ELEMENT_COUNT, _MAX_CHUNK_TRIP_COUNT = 2**18, 2**13
@@ -52,11 +56,30 @@ class PredictedSums:
     gradients: dict[str, FloatArray]
 
 
+class SimulationSize(NamedTuple):
+    """The draws for each trip, and the trips of each diary at which gradients are evaluated."""
+
+    draw_count: int
+    sample_size: int
+
+
+def plan_cohort_simulation(cohort_size: int) -> SimulationSize:
+    draw_count = min(max(_COHORT_DRAW_COUNT // cohort_size, _MIN_DRAW_COUNT), _MAX_DRAW_COUNT)
+    return SimulationSize(draw_count, math.ceil(_COHORT_GRADIENT_TRIP_COUNT / cohort_size))
+
+
+def plan_local_simulation(trip_count: int, segment_count: int) -> SimulationSize:
+    """The trips are one diary."""
+    draw_count = min(max(_LOCAL_DRAW_COUNT // trip_count, _MIN_DRAW_COUNT), _MAX_DRAW_COUNT)
+    sample_size = _COHORT_GRADIENT_TRIP_COUNT + _LOCAL_GRADIENT_TRIPS_PER_SEGMENT * segment_count
+    return SimulationSize(draw_count, sample_size)
+
+
 class PredictionAccumulator:
     """Sums the arrays that compute_values returns. category_counts has the length of each.
 
     The columns of directions, by default the analysis's covariance root, are those of the
-    gradients.
+    gradients. size is by default that for the analysis's cohort.
     """
 
     def __init__(
@@ -69,11 +92,13 @@ class PredictionAccumulator:
         generator: np.random.Generator,
         *,
         directions: FloatArray | None = None,
+        size: SimulationSize | None = None,
     ) -> None:
         self._analysis, self._predictor, self._generator = analysis, predictor, generator
         self._compute_values, self._category_counts = compute_values, category_counts
         self._directions = analysis.covariance_root if directions is None else directions
-        self._cohort_size = max(analysis.cohort_size, diaries.resident_count, 1)
+        cohort_size = max(analysis.cohort_size, diaries.resident_count, 1)
+        self._size = size or plan_cohort_simulation(cohort_size)
         self._weights = compute_trip_weights(
             diaries, analysis.model.weight_column, analysis.model.max_weight
         )
@@ -97,13 +122,7 @@ class PredictionAccumulator:
         gradients = self._sum_gradients(targets, is_counted)
         results, weights = [], self._weights * is_counted
         for target, *predicted in zip(targets, predictions, gradients, strict=True):
-            choices = np.concatenate(
-                [
-                    target.sum_trips(weights * (design.chosen == index))
-                    for index in range(len(analysis.alternative_names))
-                ],
-                axis=2,
-            )
+            choices = target.sum_bins(weights, design.chosen, len(analysis.alternative_names))
             trips = target.sum_trips(weights)
             undefined_trips = target.sum_trips(self._weights * (is_usable & ~is_counted))
             named_sums = map(self._split_categories, predicted)
@@ -118,10 +137,7 @@ class PredictionAccumulator:
         self, targets: Sequence[SegmentSums], is_usable: Flags
     ) -> tuple[list[FloatArray], Flags, Flags]:
         """Also flag the trips that are usable as recorded, and those usable in every scenario."""
-        parameters = np.array([self._analysis.parameter_values])
-        draw_count = int(
-            np.clip(_COHORT_DRAW_COUNT // self._cohort_size, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT)
-        )
+        parameters, draw_count = np.array([self._analysis.parameter_values]), self._size.draw_count
         is_usable, is_counted = is_usable.copy(), is_usable.copy()
 
         def compute_chunk(trips: Rows) -> FloatArray:
@@ -141,8 +157,7 @@ class PredictionAccumulator:
         steps = np.vstack([np.zeros(len(root)), _GRADIENT_STEP * root.T])
         parameters = np.array(self._analysis.parameter_values) + steps
         offsets = self._diaries.offsets
-        sample_size = math.ceil(_COHORT_GRADIENT_TRIP_COUNT / self._cohort_size)
-        sample, factors = _sample_trips(offsets, sample_size, self._generator)
+        sample, factors = _sample_trips(offsets, self._size.sample_size, self._generator)
         factors = np.repeat(factors / _GRADIENT_STEP, np.diff(offsets)) * is_counted * self._weights
 
         def compute_chunk(trips: Rows) -> FloatArray:

@@ -94,7 +94,8 @@ class SegmentSums:
     def __init__(self, segmentation: Segmentation, diaries: Diaries) -> None:
         self._shape = diaries.resident_count, segmentation.segment_count + 1
         owners = np.repeat(np.arange(diaries.resident_count), np.diff(diaries.offsets))
-        self._cells = owners * self._shape[1] + segmentation.classify_trips(diaries)
+        self.segments = segmentation.classify_trips(diaries)
+        self._cells = owners * self._shape[1] + self.segments
 
     def create_totals(self, *value_shape: int) -> FloatArray:
         return np.zeros((math.prod(self._shape), *value_shape))
@@ -113,10 +114,21 @@ class SegmentSums:
         """Return totals with shape (resident_count, segment_count, *value_shape)."""
         return totals.reshape(*self._shape, *totals.shape[1:])[:, :-1]
 
+    def sum_bins(
+        self, values: NDArray[np.float64 | np.bool], bins: NDArray[np.integer], bin_count: int
+    ) -> FloatArray:
+        """Reduce one value for each trip to shape (resident_count, segment_count, bin_count)."""
+        return self._sum_cells(values, self._cells * bin_count + bins, bin_count)
+
     def sum_trips(self, values: NDArray[np.float64 | np.bool]) -> FloatArray:
-        """Reduce one value for each stored trip to shape (resident_count, segment_count, 1)."""
-        totals = np.bincount(self._cells, values, math.prod(self._shape))
-        return self.split_totals(totals.astype(np.float64)[:, np.newaxis])
+        """As `sum_bins`, with one bin."""
+        return self._sum_cells(values, self._cells, 1)
+
+    def _sum_cells(
+        self, values: NDArray[np.float64 | np.bool], cells: NDArray[np.int64], bin_count: int
+    ) -> FloatArray:
+        totals = np.bincount(cells, values, math.prod(self._shape) * bin_count)
+        return self.split_totals(totals.astype(np.float64).reshape(-1, bin_count))
 
 
 def validate_titles(titles: Sequence[str]) -> None:

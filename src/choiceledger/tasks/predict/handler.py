@@ -28,7 +28,11 @@ from choiceledger.tasks.common.models import (
     parse_mode_expressions,
     select_columns,
 )
-from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
+from choiceledger.tasks.common.predicted_sums import (
+    PredictionAccumulator,
+    SimulationSize,
+    plan_local_simulation,
+)
 from choiceledger.tasks.common.segments import Segmentation, validate_titles
 from choiceledger.tasks.handlers import (
     TOO_NOISY_ESTIMATE,
@@ -159,9 +163,11 @@ class Prediction(ModelAnalysis):
     def compute_exact_tables(self, diaries: Diaries) -> tuple[list[ResultTable], float]:
         """Return the tables of trips that need no privacy, and the share of them that is undefined.
 
-        The trips need no choice.
+        The trips are one diary, and need no choice.
         """
-        accumulator = self._create_accumulator(diaries, np.random.default_rng(0))
+        segment_count = max(item.segment_count for item in self._output_ratios)
+        size = plan_local_simulation(diaries.trip_count, segment_count)
+        accumulator = self._create_accumulator(diaries, np.random.default_rng(0), size)
         all_sums, tables = accumulator.compute_sums([*self._output_ratios], needs_choice=False), []
         for sums, (segmentation, ratios) in zip(all_sums, self._output_ratios.items(), strict=True):
             counts = sums.trips.sum(axis=0)
@@ -195,7 +201,7 @@ class Prediction(ModelAnalysis):
         return dict(zip(names, np.concatenate(parts, axis=2).reshape(len(names), -1), strict=True))
 
     def _create_accumulator(
-        self, diaries: Diaries, generator: np.random.Generator
+        self, diaries: Diaries, generator: np.random.Generator, size: SimulationSize | None = None
     ) -> PredictionAccumulator:
         return PredictionAccumulator(
             self,
@@ -204,6 +210,7 @@ class Prediction(ModelAnalysis):
             {output.name: output.category_count for output in self._outputs},
             diaries,
             generator,
+            size=size,
         )
 
     def _create_tables(

@@ -156,13 +156,14 @@ class QuantileTable(Table):
         thresholds = np.reshape(trips.arguments[_THRESHOLDS], shape)[trips.part_index]
         values, weights = read_values(trips, self._variable, self._limits)
         segments = SegmentSums(self.segmentation, trips.diaries)
-        indexes = self.segmentation.classify_trips(trips.diaries)
-        parts = [
-            segments.sum_trips(weights * (values <= item.take(indexes, mode="clip")))
-            for item in thresholds.T
-        ]
-        counts = segments.sum_trips(weights)
-        return {"members": counts, "denominators": counts, "shares": np.concatenate(parts, axis=2)}
+        order = np.argsort(thresholds, axis=1)
+        # Each trip is summed once, into the bin between two of its segment's sorted thresholds.
+        bins = np.zeros(len(values), np.int16)
+        for item in np.take_along_axis(thresholds, order, axis=1).T:
+            bins += values > (item.take(segments.segments, mode="clip") if len(item) > 1 else item)
+        sums = segments.sum_bins(weights, bins, order.shape[1] + 1).cumsum(axis=2)
+        shares = np.take_along_axis(sums, np.argsort(order, axis=1)[np.newaxis], axis=2)
+        return {"members": sums[..., -1:], "denominators": sums[..., -1:], "shares": shares}
 
     def create_result(self, estimate: RatioEstimate, grid: Grid) -> ResultTable:
         parts = [[*self._iterate_rows(estimate, grid, part)] for part in range(self.part_count)]
