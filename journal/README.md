@@ -36,6 +36,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [rare-choices](rare-choices.md) | Noise took a rare choice's coefficient to where clipping hid its residents. Moves now revert toward zero, and its axis stays short |
 | [nonlinear-charts](nonlinear-charts.md) | Charts on synthetic reference trips replaced a transform for each formula. Terms with two inner parameters converge; a negative power of a distance lost |
 | [equivalent-solutions](equivalent-solutions.md) | `fit` and `pooled` report the same one of a curve and its mirror image, found numerically and ordered by the model file alone |
+| [quantiles](quantiles.md) | One estimator serves all stages of a quantile. An interval is interpolated only where no tie can hide, so it stays wider than its error |
 | [given-models-and-evaluation](given-models-and-evaluation.md) | A new mode is a copy that reads private columns; a paired difference needs one more product for each cell; a quantile narrows its range in three stages |
 | [weak-nonlinear-terms](weak-nonlinear-terms.md) | That power needed reference trips with tails, short axes and a finer search, not correlated columns. A term too weak to chart keeps one shape |
 | [undetermined-nests](undetermined-nests.md) | An undetermined nest parameter gets its range, and the other intervals allow for it |

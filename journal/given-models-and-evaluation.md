@@ -33,7 +33,26 @@ A comparison with a filter drops its Wald test, since the fit's covariance descr
 | Quantiles 0.1, 0.5, 0.9, in a segment of half the trips | 100, 99, 100 | 2.4 | 0.05, 0.08, 1.1 | 0.12, 0.15, 0.97 |
 | A new mode's share, with uncertain coefficients | 95 | 2.6 | 0.012 | 0.012 |
 
-A quantile's interval is about twice as wide as its error. Its ends are thresholds, and each stage pays again for its own scales and cap.
+A quantile's interval was about twice as wide as its error. Its ends were thresholds, and each stage paid again for its own scales and cap. [quantiles.md](quantiles.md) has the later design.
 
 ActivitySim 1.6.0 read the exported files of models with 4, 21 and 32 alternatives, two levels of nests, Box-Cox terms, labels and no-service codes. Its probabilities differed by at most 4.4e-8.
 It multiplies every row by every alternative's cell, so each row is 0 where its mode is unavailable; a missing cost there would make all utilities NaN.
+
+The export first wrote a label as the model spelled it. A model ignores case and compares numbers with labels, so `purpose == 'work'` was silently 0 for choosers with the label `Work`. The first check's
+labels were all lower case. A comparison now accepts every spelling that the model does, whether the choosers hold numbers, text or categories.
+
+## Catalogs in `plan` and `pooled`
+
+`plan` forecasts a search as one fit of its largest union, with the part of the budget that this fit would cost. On three copies of London at precision 2 it gave rho 0.013 for four variants, which spent 0.153; for one fit
+it gave 0.0082, against 0.054. Both assume that no resident is extreme. `pooled` ranked those variants at 0, -480, -643 and -1,557, and the private search at 0, -482, -630 and -1,552.
+
+## Pair queries
+
+A query that compared n pairs scored only 2n + 1 candidates. Moving spare copies along each pair would change the utilities far too much between two distant points of a curved ridge. The copies are instead
+dithered within one float32 step and averaged. That meets the rule of 64 candidates, and can only reduce rounding error; no gain in accuracy was measured, and nodes do more work in those queries.
+
+## The second wave
+
+Running the hosts' part found that `[times]` could not be combined with `resident_attributes`: the forms were not divided between the two files. No test had both.
+It also showed that a later wave cannot add an optional column unless every earlier file is imported again with an empty one. The example avoids that, and adds only a date, which the first wave's files hold.
+With 5,000 residents, the second lab measured a rise of 0.042 to 0.059 in transit's share, which the first lab had forecast as 0.044 to 0.049.
