@@ -228,7 +228,10 @@ def _diagnose_signs(
         ):
             values[item.location.name] += values.get(sigma.name, sigma.value)
     limits = np.log(LOGNORMAL_UTILITY_RANGE[0] / scales.attribute_stddevs)
-    is_negligible = np.array(list(values.values())) < limits
+    # Within a nonlinear term, a mu is searched as a position, which is no logarithm.
+    is_negligible = (np.array(list(values.values())) < limits) & [
+        x.kind == "mu" for x in model.parameters
+    ]
     names = set(compress(model.parameter_names, is_failed & is_negligible))
     found = [
         item for item in model.coefficients if item.exponential_sign and item.location.name in names

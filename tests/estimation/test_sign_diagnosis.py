@@ -1,0 +1,23 @@
+"""A lognormal coefficient that tends to zero is reported with the other sign."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from benchmarks.cases.families import FAMILIES
+from choiceledger.estimation.inference.diagnostics import _diagnose_signs
+from choiceledger.estimation.search.coordinates import Coordinates
+
+
+@pytest.mark.parametrize(("kind", "warning_count"), [("mu", 1), ("position", 0)])
+def test_negative_position_in_a_nonlinear_term_is_no_vanishing_coefficient(kind, warning_count):
+    """A fit that drifts to such a position needs long diaries, and takes minutes."""
+    model = FAMILIES["lognormal_willingness_to_pay"].model.replace_parameters(
+        lambda x: replace(x, kind=kind) if x.kind == "mu" else x
+    )
+    point = np.where(np.equal(model.parameter_names, "b_time.mu"), -5.0, 0.5)
+    scales = SimpleNamespace(coordinates=Coordinates(), attribute_stddevs=np.ones(len(point)))
+    flags, warnings = _diagnose_signs(model, scales, point, np.ones(len(point), bool))
+    assert (flags.sum(), len(warnings)) == (2 * warning_count, warning_count)
