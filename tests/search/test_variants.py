@@ -11,6 +11,8 @@ from benchmarks.cases.catalogs import convert_to_diaries, fit_logit
 from benchmarks.cases.survey_corpus import Survey
 from choiceledger.estimation.reuse import name_record
 from choiceledger.estimation.task import FitTask
+from choiceledger.tasks.search.record import SearchTask
+from choiceledger.tasks.search.results import decode_results
 from choiceledger.tasks.search.variant import create_variant_task
 from tests.search.panels import OPTIONS, UTILITIES, create_catalog, generate_trips
 
@@ -87,3 +89,26 @@ def test_far_more_precise_base_does_not_raise_the_cost():
     task = create_variant_task(task, get_record(text, base))
     job = run_job(task, convert_to_diaries(trips), CAP_EPSILON, 1)
     assert job.estimate.converged and job.spent_fraction < cold.spent_fraction / 3
+
+
+@pytest.mark.parametrize("precision", [1.3, None])
+def test_extended_member_is_narrower_and_reaches_its_precision(precision):
+    trips, ratios = generate_trips(), []
+    catalog, diaries = create_catalog(trips), convert_to_diaries(trips)
+    task = SearchTask({"a": catalog.format_text()}, precision=2.0).resolve(None)
+    for seed, index in enumerate((3, 9, 15)):
+        search = run_job(task, diaries, CAP_EPSILON, seed)
+        member, results = task.list_members()[index], decode_results(search.estimate.members)
+        record = results[results[index].record_index].estimate.record
+        extension = create_variant_task(
+            FitTask(member.model_text, precision=precision), record, True
+        )
+        job = run_job(extension, diaries, CAP_EPSILON if precision else 4.0, 100 + seed)
+        assert job.estimate.converged and not any("reached" in x for x in job.estimate.warnings)
+        expected = fit_logit(catalog.select_variant(member.options)).estimates
+        deviations = (
+            job.parameters - [expected[x] for x in job.parameter_names]
+        ) / job.standard_errors
+        assert np.abs(deviations).max() < 3.5
+        ratios.append(np.median(job.standard_errors / results[index].estimate.standard_errors))
+    assert max(ratios) < 1 and np.median(ratios) < 0.85

@@ -29,6 +29,8 @@ from choiceledger.tasks.search.statistics import MoveQuery, ScoreDifferences
 # A batch's cost grows far slower than its size, but its query must end within the job's timeout.
 _MAX_BATCH_SIZE, _MAX_BATCH_VALUE_COUNT = 100, 2800
 _MAX_ROUND_COUNT = 8
+# For members whose tails leave them short of their precision. Each costs twice the last.
+_EXTRA_ROUND_COUNT = 3
 # Noise alone rejects a short move 15% of the time, and this many times once in 10**10 members.
 _LAST_MOVE_ATTEMPT_COUNT = 12
 # Of the base's variance: the most and the least that the differences aim to add to it.
@@ -76,6 +78,7 @@ def fit_members(
     target_variance: float,
     min_cost: float,
     rho_units: float,
+    precision: float | None,
 ) -> Procedure[None]:
     """Move each member to its estimate, for at most rho_units."""
     base, floor_units = members[0].base, session.remaining_units - rho_units
@@ -86,6 +89,15 @@ def fit_members(
     for count in range(count_batches(len(pending), size), 0, -1):
         batch, pending = pending[: len(pending) // count], pending[len(pending) // count :]
         yield from rounds.fit_batch(batch, (session.remaining_units - floor_units) / count)
+    for index in range(1, _EXTRA_ROUND_COUNT + 1):
+        pending = [member for member in members if member.needs_extra_round(precision)]
+        # A smaller part of a batch costs less, as its differences span fewer directions.
+        cost = 2**index * min_cost * min(math.sqrt(len(pending) / len(members)) + 1 / 4, 1)
+        count = count_batches(len(pending), size)
+        if 2 * count * cost > session.remaining_units - floor_units:
+            break
+        for offset in range(count):
+            yield from rounds.run_extra_round(pending[offset::count], cost)
     for _ in range(_LAST_MOVE_ATTEMPT_COUNT):
         if moving := [x for x in members if x.has_arrived and not x.is_converged]:
             cost = min(session.spent_units / 2000, (session.remaining_units - floor_units) / 4)
@@ -149,6 +161,11 @@ class _Rounds:
                 members = [x for x in members if not self._is_finished(x, 1.25 * tolerance)]
             if not members:
                 return
+
+    def run_extra_round(self, members: list[MemberSearch], cost: float) -> Procedure[None]:
+        points = [member.propose_move() for member in members]
+        mixing = _choose_mixing(np.array([*map(MemberSearch.compute_offset, members, points)]))
+        yield from replace(self)._run_round(members, points, mixing, cost, False)
 
     def test_moves(
         self,

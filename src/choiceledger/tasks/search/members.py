@@ -42,10 +42,10 @@ _MAX_EXTRAPOLATION_RATIO = 4
 # A parameter that more of the residents determine does not depend on extreme ones.
 _MAX_HIDDEN_SHARE = 0.04
 # A member's median parameter is not its base's, so its precision varies around the base's.
-_PRECISION_TOLERANCE = 1.1
+PRECISION_TOLERANCE = 1.1
 _IMPRECISE = (
-    "precision {:g} not reached: the standard errors are {:.2g} times the non-private ones (raise "
-    "the cap with --epsilon, or fit this model on its own)"
+    "precision {:g} not reached: the standard errors are {:.2g} times the non-private ones "
+    "(continue with `job extend`, or fit this model on its own)"
 )
 _TOO_DISTANT = "not converged: {} (this model is far from its base; fit it on its own)"
 _APPROXIMATE = (
@@ -187,6 +187,24 @@ class MemberSearch:
         """The whitened distance from optimum to the true one, from extrapolation."""
         return math.sqrt(self.extrapolation_variance * _AFFECTED_FRACTION * len(self.span))
 
+    @property
+    def base_precision(self) -> float:
+        """The precision that this member would have with exact differences."""
+        base, ridges = self.base, self.ridges
+        total, sampling = (
+            np.vecdot(ridges @ x, ridges) for x in (base.covariance, base.sampling_covariance)
+        )
+        return float(np.median(np.sqrt(total / sampling))) / base.sampling_ratio
+
+    def needs_extra_round(self, precision: float | None) -> bool:
+        """Return whether the differences, and not the base, leave this member imprecise."""
+        if self.is_distant or not self.has_arrived or len(self.gradients) == 1:
+            return False
+        limit = 1.5 * self.base_precision
+        if precision:
+            limit = max(PRECISION_TOLERANCE * precision, 1.05 * self.base_precision)
+        return self._create_estimate().statistics["precision"][0] > limit
+
     def compute_offset(self, point: FloatArray) -> FloatArray:
         offset: FloatArray = self.span @ self._basis.convert_step(point) - self._origin
         return offset
@@ -255,7 +273,7 @@ class MemberSearch:
         if self.is_converged:
             estimate = self._create_estimate()
             ratio = estimate.statistics["precision"][0]
-            if precision and ratio > _PRECISION_TOLERANCE * precision:
+            if precision and ratio > PRECISION_TOLERANCE * precision:
                 warnings = (*estimate.warnings, _IMPRECISE.format(precision, ratio))
                 estimate = msgspec.structs.replace(estimate, warnings=warnings)
         return FittedPoint(

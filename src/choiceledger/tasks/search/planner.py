@@ -38,7 +38,7 @@ logger = logging.getLogger(__name__)
 # Of a base fit's cost, for one batch of differences. Several cost the root of their number more.
 _BATCH_COST = 0.3
 # The least, so that a batch detects about as few extreme residents as its base does.
-_MIN_BATCH_COST = 0.15
+MIN_BATCH_COST = 0.15
 # A batch of fewer members spans fewer directions, and costs less.
 _FULL_BATCH_SIZE = 8
 # Of the fits' cost: what is reserved for the ranking, and the most that it spends.
@@ -234,8 +234,9 @@ class SearchPlanner(ProcedurePlanner):
             session,
             searches,
             target_variance,
-            _MIN_BATCH_COST * base_units,
+            MIN_BATCH_COST * base_units,
             session.remaining_units - floor_units,
+            precision,
         )
         distant_indices = [x.index for x in searches if x.is_distant or not x.is_converged]
         groups = self._regroup_members(distant_indices, group.union_index)

@@ -13,7 +13,7 @@ from choiceledger.estimation.budget.forecast import forecast_cost
 from choiceledger.estimation.inference import diagnostics
 from choiceledger.estimation.inference.estimate import infer_optimum
 from choiceledger.estimation.measurement.measurements import carry_measurements
-from choiceledger.estimation.reuse import FitRecord, decode_record, get_record_source
+from choiceledger.estimation.reuse import decode_record, get_record_source
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
@@ -27,15 +27,15 @@ from choiceledger.tasks.search.continuation import (
     widen_for_changes,
 )
 from choiceledger.tasks.search.differences import choose_target_variance, fit_members
-from choiceledger.tasks.search.members import FittedPoint, MemberSearch
-from choiceledger.tasks.search.planner import MAX_RANKING_COST, ProcedurePlanner
+from choiceledger.tasks.search.members import PRECISION_TOLERANCE, FittedPoint, MemberSearch
+from choiceledger.tasks.search.planner import MAX_RANKING_COST, MIN_BATCH_COST, ProcedurePlanner
 from choiceledger.tasks.search.ranking import rank_members
 from choiceledger.tasks.search.session import SearchSession
 from choiceledger.tasks.search.statistics import Subspace
 from choiceledger.tasks.search.unions import find_embedding
 
 # The factor by which a base's standard errors may exceed the variant's precision.
-_PRECISION_TOLERANCE = 1.04
+_BASE_TOLERANCE = 1.04
 # Of the base's variance, the least that the differences may add.
 _ADDED_VARIANCE = 0.1
 # An ordinary fit's typical cost on a real survey, over its forecast first budget.
@@ -44,6 +44,7 @@ _COLD_COST_RATIO = 4
 _TYPICAL_COST = 1 / 20
 # Of the job's budget, the most for continuing the base.
 _MAX_BASE_FRACTION = 3 / 4
+_MAX_PASS_COUNT = 3
 
 
 def create_variant_task(task: FitTask, record: bytes, is_extension: bool = False) -> FitTask | None:
@@ -69,41 +70,49 @@ def create_variant_task(task: FitTask, record: bytes, is_extension: bool = False
 
 def forecast_variant_cost(task: FitTask, context: JobContext) -> int:
     """A base that is more precise than task asks for does not raise the cost."""
+    if not task.precision:
+        return context.rho_units
     units = _forecast_difference_cost(task, context)
-    if _is_precise(get_record_source(task.base_record).estimate, task.precision):
-        return units
-    return (
-        min(
-            units + forecast_cost(_continue_base(task, task.base_record), context),
-            MAX_JOB_RHO_UNITS,
-        )
-        if task.precision
-        else context.rho_units
-    )
+    if not _is_precise(get_record_source(task.base_record).estimate, task.precision):
+        base_task = _continue_base(task, task.base_record, _choose_base_precision(task.precision))
+        units += forecast_cost(base_task, context)
+    return min(units, MAX_JOB_RHO_UNITS)
+
+
+def compute_least_extension(record: bytes) -> int:
+    """Return the rho units below which new differences could cost more than the base gains."""
+    return _count_units(record)
+
+
+def _count_units(data: bytes) -> int:
+    record = decode_record(data)
+    assert record, "the record is of another version"
+    return record.spent_units
 
 
 def _forecast_difference_cost(task: FitTask, context: JobContext) -> int:
-    record, cold_units = decode_record(task.base_record), forecast_cost(_remove_base(task), context)
-    units = min(record.spent_units if record else 0, _COLD_COST_RATIO * cold_units)
+    cold_units = forecast_cost(_remove_base(task), context)
+    units = min(_count_units(task.base_record), _COLD_COST_RATIO * cold_units)
     return max(math.ceil(_TYPICAL_COST * units), 1)
 
 
 def _is_precise(estimate: Estimate, precision: float | None) -> bool:
     reached, _ = estimate.statistics.get("precision", (math.inf, 0.0))
-    return estimate.converged and reached <= _PRECISION_TOLERANCE * (precision or 0)
+    return estimate.converged and reached <= _BASE_TOLERANCE * (precision or 0)
 
 
 def _remove_base(task: FitTask) -> FitTask:
     return msgspec.structs.replace(task, base_record=b"", base_model_text="")
 
 
-def _continue_base(task: FitTask, record: bytes) -> FitTask:
-    """The base leaves room for the differences' variance."""
-    precision = task.precision and math.sqrt(
-        1 + (task.precision**2 - 1) / (1 + 2 * _ADDED_VARIANCE)
-    )
+def _choose_base_precision(precision: float | None) -> float:
+    """A continued base leaves room for the differences' variance. Without a precision, return 0."""
+    return math.sqrt(1 + (precision**2 - 1) / (1 + 3 * _ADDED_VARIANCE)) if precision else 0.0
+
+
+def _continue_base(task: FitTask, record: bytes, precision: float) -> FitTask:
     text = get_record_source(record).model_text
-    task = msgspec.structs.replace(_remove_base(task), model_text=text, precision=precision)
+    task = msgspec.structs.replace(_remove_base(task), model_text=text, precision=precision or None)
     return continue_task(task, record)
 
 
@@ -140,6 +149,7 @@ class VariantPlanner(ProcedurePlanner):
         self._task, self._model, self._estimate = task, parse_model(task.model_text), Estimate(0.0)
         embedding = find_embedding(parse_model(task.base_model_text), self._model)
         assert embedding is not None, "the task is not from create_variant_task"
+        self._base_units = _count_units(task.base_record)
         self._embedding, self._checkpoint_record = embedding, b""
         self._root, self._base = _restore_base(task.base_record, context.resident_count)
         start = np.linalg.lstsq(embedding, self._root.values)[0].astype(np.float64)
@@ -151,48 +161,71 @@ class VariantPlanner(ProcedurePlanner):
         super().__init__(session, self._run_fit())
 
     def _run_fit(self) -> Procedure[None]:
-        """Continue the base if it is too noisy, or if the population has changed."""
-        session, task, record = self._session, self._task, decode_record(self._task.base_record)
-        assert record
-        if not _is_precise(self._root.estimate, task.precision) or self._is_outdated(record):
-            yield from self._continue_base()
-        point = yield from self._fit_variant()
-        if self._is_outdated(record) and point.search:
-            yield from self._continue_base()
-            point = yield from self._fit_variant()
+        """Continue the base while it is too noisy, or if the population has changed."""
+        session, precision = self._session, self._task.precision
+        reused_rho = self._base_units * RHO_UNIT
+        base_precision = _choose_base_precision(precision)
+        is_continued = not _is_precise(self._root.estimate, precision) or self._is_outdated()
+        for _ in range(_MAX_PASS_COUNT):
+            if is_continued:
+                yield from self._continue_base(base_precision)
+            point = yield from self._fit_variant(is_continued)
+            if not (search := point.search):
+                reused_rho = 0.0
+                break
+            reached, _ = point.estimate.statistics["precision"]
+            is_continued = self._is_outdated()
+            # The variant's median parameter may be noisier than the base's.
+            if (
+                precision
+                and reached > PRECISION_TOLERANCE * precision
+                and search.base_precision > precision
+            ):
+                ratio = (base_precision**2 - 1) / (search.base_precision**2 - 1)
+                base_precision = math.sqrt(
+                    1 + ratio * (self._root.estimate.statistics["precision"][0] ** 2 - 1)
+                )
+                is_continued |= session.remaining_units > self._base_units / ratio
+            if not is_continued:
+                break
         estimate = widen_for_changes(session, point, point.estimate)
-        statistics = estimate.statistics | {"reused_rho": (record.spent_units * RHO_UNIT, 0.0)}
+        statistics = estimate.statistics | ({"reused_rho": (reused_rho, 0.0)} if reused_rho else {})
         self._estimate = msgspec.structs.replace(
-            estimate,
-            statistics=statistics if point.search else estimate.statistics,
-            record=point.record,
+            estimate, statistics=statistics, record=point.record
         )
 
-    def _is_outdated(self, record: FitRecord) -> bool:
-        budget_ratio = _MAX_BASE_FRACTION * self._session.remaining_units / record.spent_units
+    def _is_outdated(self) -> bool:
+        budget_ratio = _MAX_BASE_FRACTION * self._session.remaining_units / self._base_units
         return is_worth_refitting(self._session, self._root, budget_ratio)
 
-    def _continue_base(self) -> Procedure[None]:
-        session, task = self._session, _continue_base(self._task, self._root.record)
+    def _continue_base(self, precision: float) -> Procedure[None]:
+        """The differences must then detect as few extreme residents as the base does."""
+        session, first_units = self._session, self._session.remaining_units
+        task = _continue_base(self._task, self._root.record, precision)
         subspace = Subspace(0, np.eye(len(self._embedding)))
-        rho_units = _MAX_BASE_FRACTION * session.remaining_units
+        rho_units = _MAX_BASE_FRACTION * first_units - MIN_BATCH_COST * self._base_units
+        rho_units = max(rho_units, first_units / 3)
         self._root, self._base = yield from session.run_fit(task, subspace, rho_units, False)
+        self._base_units += first_units - session.remaining_units
 
-    def _fit_variant(self) -> Procedure[FittedPoint]:
+    def _fit_variant(self, is_continued: bool) -> Procedure[FittedPoint]:
         session, task = self._session, self._task
         if base := self._base:
             search = MemberSearch(0, self._model, base, self._embedding)
             search.incumbent = search.coordinates.convert_to_point(session.incumbent)
             target_variance = choose_target_variance(base, task.precision, _ADDED_VARIANCE)
-            min_cost = _forecast_difference_cost(task, session.context)
+            min_cost: float = _forecast_difference_cost(task, session.context)
             # Differences that cost more than an ordinary fit are no better than one.
             rho_units = min(session.remaining_units / 2, min_cost / _TYPICAL_COST)
-            yield from fit_members(session, [search], target_variance, min_cost, rho_units)
+            if is_continued:
+                min_cost = MIN_BATCH_COST * self._base_units
+                rho_units = min(0.95 * session.remaining_units, 2 * self._base_units)
+            yield from fit_members(
+                session, [search], target_variance, min_cost, rho_units, task.precision
+            )
             if search.is_converged and not search.is_distant:
                 point = search.create_point(self._root, task.precision)
-                rho_units = min(
-                    session.remaining_units, MAX_RANKING_COST * max(session.spent_units, min_cost)
-                )
+                rho_units = min(session.remaining_units, MAX_RANKING_COST * min_cost)
                 [estimate], _ = yield from rank_members(session, [point], rho_units)
                 return replace(point, estimate=estimate)
         subspace = Subspace(0, self._embedding)

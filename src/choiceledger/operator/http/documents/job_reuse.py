@@ -7,6 +7,7 @@ from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.models import select_constraints
 from choiceledger.dictionary.tasks import Task
+from choiceledger.estimation.budget.targets import format_epsilon
 from choiceledger.estimation.reuse import get_record_source, name_record
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.quotas import get_key
@@ -21,7 +22,7 @@ from choiceledger.operator.http.documents.job_requests import get_readable_job
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call
 from choiceledger.tasks.search.continuation import continue_task
-from choiceledger.tasks.search.variant import create_variant_task
+from choiceledger.tasks.search.variant import compute_least_extension, create_variant_task
 
 # A fit that only starts from another asks everyone, if more than this share has joined since.
 _MAX_JOINED_FRACTION = 0.01
@@ -34,6 +35,7 @@ async def attach_record(
     request: tasks.TaskRequest,
     task: Task,
     use: DataUse,
+    rho_units: int,
 ) -> tuple[Task, str]:
     """Return task with the earlier fit's record and that job's identifier, if it may be reused.
 
@@ -59,8 +61,9 @@ async def attach_record(
         if reused := await run_in_background(
             lambda: _reuse_record(task, text, record, is_extension, is_recent), call.caller.name
         ):
+            _check_extension(reused, job_id, rho_units)
             return reused, get_parent_id(job)
-        reason = "it was fitted from the sums of another model, or its columns have changed"
+        reason = "the data dictionary has changed its columns"
     if is_extension:
         raise HttpError(
             HttpErrorCode.BAD_REQUEST,
@@ -68,6 +71,18 @@ async def attach_record(
             f"`fit --start-from {job_id}` measures again",
         )
     return task, ""
+
+
+def _check_extension(task: FitTask, job_id: str, rho_units: int) -> None:
+    """A variant measures its differences again, so too small an epsilon would widen it."""
+    if task.base_model_text and not task.precision:
+        least_units = compute_least_extension(task.base_record)
+        if rho_units < least_units:
+            raise HttpError(
+                HttpErrorCode.BAD_REQUEST,
+                f"job {job_id!r} was fitted from the sums of another model, so continuing it needs "
+                f"an epsilon of at least {format_epsilon(1.2 * least_units)}, or a precision",
+            )
 
 
 def _reuse_record(
@@ -80,7 +95,7 @@ def _reuse_record(
         return None
     if model == parse_model(get_record_source(record).model_text):
         return continue_task(task, record)
-    return create_variant_task(task, record) if is_recent and not is_extension else None
+    return create_variant_task(task, record, is_same_model) if is_same_model or is_recent else None
 
 
 def _has_same_columns(call: Call, job: Job) -> bool:
