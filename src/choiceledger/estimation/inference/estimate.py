@@ -166,7 +166,7 @@ def infer_optimum(
     # A detectable excess may be of more residents than the estimand caps. Their gradient saturates
     # within about a unit.
     group_biases = group_biases / max(np.abs(group_biases / scales.units).max(), 1)
-    biases = np.hypot(score.mean.measure_biases(score_loadings), group_biases)
+    biases = np.hypot(score.measure_biases(score_loadings), group_biases)
     factors = np.sqrt(1 + biases**2 / np.diag(covariance))
     if derivatives.hessian_measurements[0].search_hessian:
         factors *= _compute_late_node_factors(derivatives)

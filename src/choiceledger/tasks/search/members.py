@@ -416,6 +416,8 @@ class MemberSearch:
         """Weight each gradient by its noise and by its distance from the last one's optimum."""
         *columns, tails = zip(*self.gradients, strict=True)
         offsets, values, noise_variances = map(np.array, columns)
+        # A real tail shows in the last release too, so an earlier one may be noise.
+        tail_variances = np.r_[[np.diag(x.covariance).mean() for x in tails[:-1]], 0]
         matrix = self._update_hessian()
         intercepts, weights = values + offsets @ matrix, np.eye(len(offsets))[-1]
         for _ in range(2):
@@ -433,5 +435,5 @@ class MemberSearch:
             self.extrapolation_variance = float(weights @ np.sqrt(extrapolations)) ** 2
             self.error_variance = weights**2 @ noise_variances + self.extrapolation_variance
             self._tail = Tail(*(np.tensordot(weights, x, 1) for x in zip(*tails, strict=True)))
-            weights = 1 / (noise_variances + extrapolations + 1e-300)
+            weights = 1 / (noise_variances + extrapolations + tail_variances + 1e-300)
             weights /= weights.sum()

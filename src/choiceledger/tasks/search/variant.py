@@ -44,7 +44,7 @@ _COLD_COST_RATIO = 4
 _TYPICAL_COST = 1 / 20
 # Of the job's budget, the most for continuing the base.
 _MAX_BASE_FRACTION = 3 / 4
-_MAX_PASS_COUNT = 3
+_MAX_PASS_COUNT = 2
 
 
 def create_variant_task(task: FitTask, record: bytes, is_extension: bool = False) -> FitTask | None:
@@ -153,8 +153,10 @@ class VariantPlanner(ProcedurePlanner):
         self._embedding, self._checkpoint_record = embedding, b""
         self._root, self._base = _restore_base(task.base_record, context.resident_count)
         start = np.linalg.lstsq(embedding, self._root.values)[0].astype(np.float64)
+        self._first_precision = 0.0
         if self._base:
             search = MemberSearch(0, self._model, self._base, embedding)
+            self._first_precision = search.base_precision
             start = search.coordinates.convert_to_parameters(search.incumbent)
         start = start.clip(self._model.lower_bounds, self._model.upper_bounds)
         session = SearchSession(context, start, follows_member=True, record=task.base_record)
@@ -164,30 +166,18 @@ class VariantPlanner(ProcedurePlanner):
         """Continue the base while it is too noisy, or if the population has changed."""
         session, precision = self._session, self._task.precision
         reused_rho = self._base_units * RHO_UNIT
-        base_precision = _choose_base_precision(precision)
-        is_continued = not _is_precise(self._root.estimate, precision) or self._is_outdated()
+        # The variant's median parameter may be noisier than the base's.
+        is_precise = _is_precise(self._root.estimate, precision) and not (
+            precision and self._first_precision > PRECISION_TOLERANCE * precision
+        )
+        is_continued = not is_precise or self._is_outdated()
         for _ in range(_MAX_PASS_COUNT):
             if is_continued:
-                yield from self._continue_base(base_precision)
+                yield from self._continue_base()
             point = yield from self._fit_variant(is_continued)
-            if not (search := point.search):
-                reused_rho = 0.0
+            if not (is_continued := bool(point.search) and self._is_outdated()):
                 break
-            reached, _ = point.estimate.statistics["precision"]
-            is_continued = self._is_outdated()
-            # The variant's median parameter may be noisier than the base's.
-            if (
-                precision
-                and reached > PRECISION_TOLERANCE * precision
-                and search.base_precision > precision
-            ):
-                ratio = (base_precision**2 - 1) / (search.base_precision**2 - 1)
-                base_precision = math.sqrt(
-                    1 + ratio * (self._root.estimate.statistics["precision"][0] ** 2 - 1)
-                )
-                is_continued |= session.remaining_units > self._base_units / ratio
-            if not is_continued:
-                break
+        reused_rho *= bool(point.search)
         estimate = widen_for_changes(session, point, point.estimate)
         statistics = estimate.statistics | ({"reused_rho": (reused_rho, 0.0)} if reused_rho else {})
         self._estimate = msgspec.structs.replace(
@@ -198,9 +188,14 @@ class VariantPlanner(ProcedurePlanner):
         budget_ratio = _MAX_BASE_FRACTION * self._session.remaining_units / self._base_units
         return is_worth_refitting(self._session, self._root, budget_ratio)
 
-    def _continue_base(self, precision: float) -> Procedure[None]:
+    def _continue_base(self) -> Procedure[None]:
         """The differences must then detect as few extreme residents as the base does."""
         session, first_units = self._session, self._session.remaining_units
+        precision = _choose_base_precision(self._task.precision)
+        if precision and self._first_precision > 1 and self._base:
+            reached, _ = self._root.estimate.statistics["precision"]
+            ratio = (reached**2 - 1) / (self._first_precision**2 - 1)
+            precision = math.sqrt(1 + (precision**2 - 1) * min(max(ratio, 1 / 2), 1))
         task = _continue_base(self._task, self._root.record, precision)
         subspace = Subspace(0, np.eye(len(self._embedding)))
         rho_units = _MAX_BASE_FRACTION * first_units - MIN_BATCH_COST * self._base_units
