@@ -21,7 +21,7 @@ The guess had been a few thousand lines of remains from the redesigns. There wer
 | The list that repeated every name in `ledger/entries/` | -75 |
 | Dead functions, the constant factor, one copy of `list_summands`, and a module of one function | -15 |
 | Guards against running leaders of formats 1 to 3, and [one module for each format](legacy-formats.md) | +239 |
-| Splitting the diary reader, the importer's operations and the messages by job | +211 |
+| Splitting the diary reader, the merger, the importer's operations and the messages by job | +261 |
 
 So the aim is missed, and the reorganization made the source larger. Of all lines, 10% are imports, 15% blank and 11% comments or docstrings, and every new module adds to the first two.
 

@@ -1,22 +1,16 @@
-"""Merges stored trips and diary files into batches, in bounded memory.
-
-A file's rows are compared with the earlier rows of its *scope*: its batch if the host names one,
-and otherwise, or with global identifiers, all trips. `identified_trips` and `unidentified_trips`
-make that comparison, and stop where the result would rest on a guess.
-"""
+"""Merges stored trips and diary files into batches, in bounded memory."""
 
 import collections
 import functools
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Self
 
 import msgspec
 import numpy as np
 
 from choiceledger.base.names import compute_name_key
-from choiceledger.dictionary.constraints import match_codes
 from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.importer.diaries.context import ImportContext
 from choiceledger.importer.diaries.diary_files import DiaryFile
@@ -28,29 +22,26 @@ from choiceledger.importer.errors import InputError
 from choiceledger.importer.merging.batches import (
     compute_batch_key,
     compute_fingerprint,
-    inherit_batches,
-    select_versions,
 )
 from choiceledger.importer.merging.comparison import RowComparer
-from choiceledger.importer.merging.identified_trips import IdentifierChecker
+from choiceledger.importer.merging.group_merger import (
+    GroupMerger,
+    MergedGroup,
+)
 from choiceledger.importer.merging.sorter import ResidentSorter, TripBlock
 from choiceledger.importer.merging.sources import (
-    Mask,
     Meaning,
     MergeReport,
-    Rows,
     Source,
     SourcedRows,
 )
 from choiceledger.importer.merging.stored_trips import STORE_NAME, StoredTrips
 from choiceledger.importer.merging.trip_dates import TripDates, find_varying_rows
-from choiceledger.importer.merging.unidentified_trips import ValueMerger
 from choiceledger.importer.readers.mapping import CHOICE_COLUMN
 from choiceledger.importer.readers.values import ColumnEncoder
 from choiceledger.importer.settings import ImportSettings
 from choiceledger.importer.validation.inspection import FileInspector
 from choiceledger.importer.validation.profiles import FileProfile
-from choiceledger.model.data.weights import find_varying_diaries
 from choiceledger.node.store.diary_store import (
     BATCH_COLUMN,
     DEFAULT_BATCH,
@@ -61,13 +52,6 @@ from choiceledger.node.store.diary_store import (
     StoredColumn,
     StoreSnapshot,
 )
-
-
-class MergedGroup(NamedTuple):
-    """The rows of whole residents, with the columns of describe_columns."""
-
-    trips: TripBlock
-    superseded_rows: TripBlock
 
 
 class TripMerger:
@@ -226,39 +210,25 @@ class TripMerger:
         dates = TripDates.select_columns(
             {key: self._encoders[key] for key in trip_keys}, self._varying_keys
         )
-        value_merger = ValueMerger(comparer, dates, self.report, self._is_batched)
-        checker = IdentifierChecker(
+        merger = GroupMerger(
+            self._settings,
+            self.batches,
+            self._is_batched,
             comparer,
             dates,
             self.report,
             np.hstack(self._case_variant_ids),
-            self._is_batched,
-            self._settings.mapping.global_trip_ids,
         )
         self._case_variant_ids = []
         keys = [compute_name_key(column.name) for column in self.describe_columns()]
         for block in self._sorter.read_groups():
             codes = block.columns[BATCH_COLUMN].astype(np.intp)
-            group = SourcedRows(block, self._sources, np.maximum(codes, ~codes), codes < 0)
-            if TRIP_ID_COLUMN in self._column_names:
-                batch_indices, is_used, is_superseded = self._merge_by_identifier(group, checker)
-            else:
-                batch_indices, is_used = (
-                    group.batch_indices,
-                    self._merge_by_value(group, value_merger),
-                )
-                is_superseded = np.zeros_like(is_used)
-            trips = group.select_rows(np.flatnonzero(is_used))
-            self._check_resident_values(trips)
-            if self._is_batched and len(self.batches) > 1:
-                self._count_copies(trips, comparer, dates)
-            trips.block.columns[BATCH_COLUMN] = batch_indices[is_used].astype(np.float64)
-            self._batch_trip_counts.update(
-                dict(enumerate(np.bincount(batch_indices[is_used]).tolist()))
-            )
-            superseded = _encode_superseded_rows(group, batch_indices, is_superseded)
-            yield MergedGroup(*(each.select_columns(keys) for each in (trips.block, superseded)))
-        value_merger.check_files(self._sources, self.file_trip_counts)
+            rows = SourcedRows(block, self._sources, np.maximum(codes, ~codes), codes < 0)
+            group = merger.merge_rows(rows)
+            counts = np.bincount(group.trips.columns[BATCH_COLUMN].astype(np.intp))
+            self._batch_trip_counts.update(dict(enumerate(counts.tolist())))
+            yield MergedGroup(*(each.select_columns(keys) for each in group))
+        merger.value_merger.check_files(self._sources, self.file_trip_counts)
 
     @functools.cached_property
     def _attributes(self) -> AttributeTable | None:
@@ -400,93 +370,3 @@ class TripMerger:
             self._settings.mapping.index_missing_codes(),
             {key: each for key, each in label_indices.items() if each},
         )
-
-    def _list_scopes(self, group: SourcedRows) -> list[Rows]:
-        """Return the sets of rows that are compared with each other. Each has a file's row."""
-        is_file = ~group.is_stored
-        if self._is_batched and not self._settings.mapping.global_trip_ids:
-            indices = np.unique(group.batch_indices[is_file])
-            return [np.flatnonzero(group.batch_indices == index) for index in indices]
-        if is_file.any() and group.is_stored.any() and any(b.has_global_ids for b in self.batches):
-            stored = group.select_rows(rows := np.flatnonzero(group.is_stored))
-            is_file[rows] = select_versions(stored, stored.batch_indices, self.batches)[0]
-            return [np.flatnonzero(is_file)]
-        return [np.arange(len(group))] if is_file.any() else []
-
-    def _merge_by_identifier(
-        self, group: SourcedRows, checker: IdentifierChecker
-    ) -> tuple[Rows, Mask, Mask]:
-        """Return each row's batch, the rows that queries use, and the others that are stored."""
-        batch_indices = group.batch_indices.copy()
-        for rows in self._list_scopes(group):
-            scope = group.select_rows(rows)
-            trip_ids = checker.check_rows(scope)
-            group.block.columns[TRIP_ID_COLUMN][rows] = scope.block.columns[TRIP_ID_COLUMN] = (
-                trip_ids
-            )
-            if not self._is_batched and len(self.batches) > 1:
-                batch_indices[rows] = inherit_batches(scope)
-        is_current, is_superseded = select_versions(group, batch_indices, self.batches)
-        is_used = is_current & ~group.is_skipped
-        return batch_indices, is_used, is_superseded | (is_current & ~is_used)
-
-    def _merge_by_value(self, group: SourcedRows, value_merger: ValueMerger) -> Mask:
-        is_used = ~group.is_skipped
-        for rows in self._list_scopes(group):
-            scope = group.select_rows(rows)
-            is_used[rows] = value_merger.merge_rows(scope)
-            for key, values in scope.block.columns.items() if scope is not group else ():
-                group.block.columns[key][rows] = values
-        return is_used
-
-    def _count_copies(self, trips: SourcedRows, comparer: RowComparer, dates: TripDates) -> None:
-        """Count the rows that certainly repeat a trip of an earlier batch, as a warning."""
-        is_certain, keys = dates.find_dated_rows(trips.block), comparer.list_value_keys()
-        keys += dates.utc_offsets
-        if (trip_ids := trips.block.columns.get(TRIP_ID_COLUMN)) is not None:
-            keys.append(TRIP_ID_COLUMN)
-            has_unique_ids = all(each.has_unique_ids for each in trips.sources if each.path)
-            if has_unique_ids and (trip_ids[~trips.is_stored] < 0).all():
-                is_certain, keys = trip_ids < 0, [TRIP_ID_COLUMN]
-        if (is_certain & ~trips.is_stored).any():
-            trips = trips.select_rows(np.flatnonzero(is_certain))
-            codes = trips.block.encode_rows(keys)
-            first_batches = np.full(len(trips), len(self.batches))
-            np.minimum.at(first_batches, codes, trips.batch_indices)
-            is_copy = ~trips.is_stored & (first_batches[codes] < trips.batch_indices)
-            self.report.copied_trip_count += int(is_copy.sum())
-
-    def _check_resident_values(self, trips: SourcedRows) -> None:
-        """Raise InputError if a per-resident column varies in a diary with a trip from a file."""
-        block = trips.block
-        offsets = np.flatnonzero(np.diff(block.resident_rows, prepend=-1, append=-1))
-        for key, column in self._settings.definitions.items():
-            if not (column.per_resident and key in self._column_names):
-                continue
-            values = block.columns[key]
-            values = np.where(match_codes(values, column.missing_values), np.nan, values)
-            for index in np.flatnonzero(find_varying_diaries(offsets, values)):
-                diary = slice(offsets[index], offsets[index + 1])
-                if trips.is_stored[diary].all():
-                    continue
-                rows = (diary.start + find(values[diary]) for find in (np.nanargmin, np.nanargmax))
-                locations = " and ".join(
-                    f"{values[row]:.12g} in "
-                    + (STORE_NAME if trips.is_stored[row] else f"{trips.locate_row(row)},")
-                    for row in rows
-                )
-                raise InputError(
-                    f"column {column.name}: one resident has {locations} but the data dictionary "
-                    "declares one value per resident; correct the values, and import every file "
-                    "with --replace to change stored ones"
-                )
-
-
-def _encode_superseded_rows(group: SourcedRows, batch_indices: Rows, selection: Mask) -> TripBlock:
-    """Of a skipped row, only the identifier and the batch are stored."""
-    block, is_skipped = group.block.select_rows(selection), group.is_skipped[selection]
-    for key in block.columns.keys() - {TRIP_ID_COLUMN}:
-        block.columns[key][is_skipped] = np.nan
-    indices = batch_indices[selection]
-    block.columns[BATCH_COLUMN] = np.where(is_skipped, ~indices, indices) + 0.0
-    return block
