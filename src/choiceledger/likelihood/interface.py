@@ -10,8 +10,8 @@ from numpy.typing import ArrayLike, NDArray
 # A resident's log-likelihood is this where one of their utilities is undefined. It exceeds
 # every clip norm, and leaves a difference from a defined candidate a precision of 1e-10.
 UNDEFINED_LOG_LIKELIHOOD = -1e6
-# So few draws mean a search query and a nearly normal posterior. Its probes are evaluated at one.
-MAX_SINGLE_DRAW_COUNT = 8
+# So few draws mean a long diary and a nearly normal posterior. Its probes are evaluated at one.
+MAX_SINGLE_DRAW_COUNT = 16
 
 
 @dataclass(frozen=True)
