@@ -21,9 +21,6 @@ from choiceledger.model.data.labels import LabelTable, get_label_table
 from choiceledger.model.data.weights import WEIGHT_SUFFIX
 from choiceledger.model.structure import normalize_label
 
-# Added to a value that is invalid or missing, valid, or a code for an unavailable mode.
-_OFFSETS = np.array([np.nan, 0.0, np.inf])
-
 
 def apply_constraints(
     diaries: Diaries, constraints: Iterable[ColumnDefinition], weight_names: Iterable[str] = ()
@@ -72,7 +69,9 @@ def find_valid_values(
         labels: the texts that values index, if the column is stored as text.
     """
     if labels is not None:
-        return _find_valid_cells(column, values, get_label_table(labels))
+        table = get_label_table(labels)
+        numbers = table.decode_values(values, table.stored_numbers)
+        return _find_valid_cells(column, values, numbers, table)
     if column.type == "indicator":
         is_valid = match_codes(values, (0.0, 1.0))
     elif column.type == "category":
@@ -85,17 +84,22 @@ def find_valid_values(
 
 
 def _find_valid_cells(
-    column: ColumnDefinition, values: NDArray[np.float64], table: LabelTable
+    column: ColumnDefinition,
+    values: NDArray[np.float64],
+    numbers: NDArray[np.float64],
+    table: LabelTable,
 ) -> NDArray[np.bool_]:
+    """numbers are those that the values spell. Only the definition selects a branch."""
+    is_valid = find_valid_values(column, numbers)
+    keys = map(compute_label_key, column.labels)
     if column.type == "text":
         is_permitted = ~np.isnan(values)
-    else:
-        keys = map(compute_label_key, column.labels)
-        codes = [table.get_code(key) for key in keys if isinstance(key, str)]
+    elif codes := [table.get_code(key) for key in keys if isinstance(key, str)]:
         is_permitted = match_codes(table.decode_values(values, table.codes), codes)
+    else:
+        return is_valid
     is_permitted &= len(table) > 0
-    numbers = table.decode_values(values, table.stored_numbers)
-    return find_valid_values(column, numbers) | is_permitted
+    return is_valid | is_permitted
 
 
 def _constrain_values(
@@ -104,6 +108,8 @@ def _constrain_values(
     table = get_label_table(labels)
     numbers = table.decode_values(values, table.stored_numbers)
     is_unavailable = match_codes(numbers, column.unavailable_values)
-    states = _find_valid_cells(column, values, table) + 2 * is_unavailable
-    constrained: NDArray[np.float64] = values + _OFFSETS.take(states)
+    # This is 0 for a valid value, infinity for the code of an unavailable mode, and otherwise NaN.
+    with np.errstate(all="ignore"):
+        offsets = is_unavailable / _find_valid_cells(column, values, numbers, table)
+    constrained: NDArray[np.float64] = np.add(offsets, values, out=offsets)
     return constrained
