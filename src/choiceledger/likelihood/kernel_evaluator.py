@@ -218,7 +218,9 @@ class LikelihoodEvaluator:
         # Indexing checks the bounds, which the kernel does not.
         rows = np.arange(len(self.trip_counts))[np.asarray(rows, np.int64)]
         random_count = self._terms.random_count
-        modes, is_kept = self._mode_cache.find_starts(candidates, rows)
+        # Without draws no candidate has a mode, and a scaling query has hundreds of candidates.
+        anchors = candidates if draw_count else candidates[:0]
+        modes, is_kept = self._mode_cache.find_starts(anchors, rows)
         arguments = _encode_array(candidates), _encode_array(probes), is_expansion
         query, positions = _build_query(self._terms, *arguments)
         sampling_plan = self._choose_sampling_plan(
@@ -244,7 +246,7 @@ class LikelihoodEvaluator:
             ),
             uniforms,
             retained := self._retained[rows],
-            modes.reshape(len(rows), len(candidates) * random_count),
+            modes.reshape(len(rows), len(anchors) * random_count),
             np.empty((len(rows), len(candidates)), np.float32),
             np.empty((len(rows), positions.max(initial=-1) + 1 + hessian_size), np.float32),
         )
