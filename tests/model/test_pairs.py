@@ -77,3 +77,11 @@ def test_pairs_equal_single_probes_at_the_same_draws(tastes, draw_count):
     )
     for rows in zip(*map(compute_second_differences, (actual, expected[:, order])), strict=True):
         assert measure_relative_error(*rows) < 0.003
+
+
+def test_axes_that_change_only_a_standard_deviation_have_pairs():
+    problem = Problem([FIXED, NORMAL, LOGNORMAL, NORMAL, NORMAL], [8], 4)
+    steps = 1e-3 * np.eye(AXIS_COUNT)
+    offsets = np.vstack([0 * steps[0], steps, steps[LEFT] + steps[RIGHT]])
+    # The first probes of a query may be axes, so one sum among them is evaluated alone.
+    assert count_pairs(problem, problem.truth + offsets) >= len(LEFT) - 2

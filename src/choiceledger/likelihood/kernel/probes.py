@@ -117,9 +117,9 @@ def _find_pairs(
     """
     count = math.isqrt(2 * len(differences)) + 1
     magnitudes = np.abs(differences[:count]).max(axis=0)
-    # Incommensurable weights give different steps different keys.
-    weights = np.sin(1 + np.arange(len(magnitudes))) / np.where(magnitudes > 0, magnitudes, np.inf)
-    keys, axes = differences @ weights, _list_axis_pairs(count)
+    # The standard deviations only break ties, as between axes that change no location.
+    keys = _compute_keys(differences, count) + _KEY_TOLERANCE / 10 * _compute_keys(changes, count)
+    axes = _list_axis_pairs(count)
     sums = keys[axes[:, 0]] + keys[axes[:, 1]]
     order = np.argsort(sums)
     borders = (sums[order[1:]] + sums[order[:-1]]) / 2
@@ -138,6 +138,14 @@ def _find_pairs(
     is_sum &= (np.abs(changes[count:] - changes[first] - changes[second]) <= limits).all(axis=1)
     is_sum &= np.count_nonzero(is_sum) > count
     return count + np.flatnonzero(is_sum), pairs[is_sum]
+
+
+def _compute_keys(steps: NDArray[np.float64], axis_count: int) -> NDArray[np.float64]:
+    """Return a linear function of each step. Incommensurable weights make it differ between two."""
+    magnitudes = np.abs(steps[:axis_count]).max(axis=0)
+    weights = np.sin(1 + np.arange(len(magnitudes))) / np.where(magnitudes > 0, magnitudes, np.inf)
+    keys: NDArray[np.float64] = steps @ weights
+    return keys
 
 
 @functools.lru_cache(maxsize=4)
