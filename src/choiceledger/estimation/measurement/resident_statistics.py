@@ -249,7 +249,9 @@ class ResidentStatistics:
         return np.asarray(gains @ (groups / groups.sum(axis=0)))
 
     def _compute_first_differences(self) -> FloatArray:
-        return self._probe_gains @ self._probes.stencil.first_difference_weights
+        stencil = self._probes.stencil
+        columns = stencil.axis_probes
+        return self._probe_gains.take(columns, axis=1) @ stencil.first_difference_weights[columns]
 
     def _compute_second_differences(self) -> FloatArray:
         probes = self._probes

@@ -45,15 +45,19 @@ class Stencil:
     differences: list[_Differences]
 
     @cached_property
+    def axis_probes(self) -> Indices:
+        """The probes along a single axis. No other has a weight in a first difference."""
+        return np.flatnonzero(np.count_nonzero(self.offsets, axis=1) == 1)
+
+    @cached_property
     def first_difference_weights(self) -> FloatArray:
         """Shape (probe_count, size). Maps the probes' gains to the gain per step.
 
         It fits a quadratic along each axis, or a line if the axis has a single probe.
         """
         weights = np.zeros(self.offsets.shape)
-        is_on_axis = np.count_nonzero(self.offsets, axis=1) == 1
         for axis, column in enumerate(self.offsets.T):
-            rows = np.flatnonzero(is_on_axis & (column != 0))
+            rows = self.axis_probes[column[self.axis_probes] != 0]
             powers = column[rows, None] ** np.array([1.0, 2.0][: len(rows)])
             weights[rows, axis] = np.linalg.pinv(powers)[0]
         return weights
