@@ -83,6 +83,11 @@ def test_command_that_changes_a_job_names_the_search_of_a_member(cluster, search
     assert "study.1 is one model of a search; name the whole job, study" in get_error_line(result)
 
 
+def test_audit_of_a_members_queries_names_its_search(cluster, search):
+    result = cluster.run_command("audit", "queries", cluster.export_ledger(), "--job", "study.1")
+    assert "name the whole job, study" in get_error_line(result)
+
+
 def test_plan_forecasts_the_cost_of_a_catalog_or_of_several_files(cluster, tmp_path):
     client, options = cluster.client, {"purpose": PURPOSE, "precision": 1.5, "epsilon": 2000.0}
     plan, fit_plan = (client.plan(text, **options) for text in (CATALOG_TEXT, MODEL_TEXT))

@@ -97,6 +97,10 @@ def queries_command(
     from choiceledger.ledger.audit.query_history import list_queries
     from choiceledger.ledger.audit.verifier import Replay
 
+    if re.fullmatch(r"[\w-]+\.\d+", job_id):
+        raise click.UsageError(
+            f"{job_id} is one model of a search; name the whole job, {job_id.partition('.')[0]}"
+        )
     expected_hash = _get_expected_genesis_hash(genesis_hash, config_path)
     with file.open("rb") as export, show_progress("Verifying") as report_progress:
         replay = Replay(export, expected_hash)

@@ -37,8 +37,8 @@ from choiceledger.tasks.common.models import (
     resolve_modes,
     select_columns,
 )
-from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
-from choiceledger.tasks.common.segments import Segmentation
+from choiceledger.tasks.common.predicted_sums import DIFFERENCE_NAME, PredictionAccumulator
+from choiceledger.tasks.common.segments import UNSEGMENTED
 from choiceledger.tasks.handlers import (
     TOO_NOISY_ESTIMATE,
     BlockSource,
@@ -93,8 +93,7 @@ class Calibration(ModelAnalysis):
                 "calibration needs a constant that is not fixed in every alternative but one; "
                 f"{', '.join(missing_modes)} have none"
             )
-        share = self.create_ratio("share", SIZE_NAME, total=1.0)
-        share = dataclasses.replace(share, limits=SHARE_LIMITS)
+        share = self.create_ratio("share", total=1.0, limits=SHARE_LIMITS)
         shape = 1, math.comb(len(modes), 2)
         self._ratios = [
             Ratio("substitution", SIZE_NAME, shape, cost=_SUBSTITUTION_COST, is_reported=False)
@@ -102,15 +101,17 @@ class Calibration(ModelAnalysis):
         # Observed shares are always reachable.
         self._groups = _group_modes(self.model)[: 0 if self._targets is None else None]
         if count := len(self._groups):
-            ratio = Ratio(_AVAILABILITY_NAME, SIZE_NAME, (1, count), cost=_AVAILABILITY_COST)
-            self._ratios.append(dataclasses.replace(ratio, is_reported=False))
+            shape, cost = (1, count), _AVAILABILITY_COST
+            self._ratios.append(
+                Ratio(_AVAILABILITY_NAME, SIZE_NAME, shape, cost=cost, is_reported=False)
+            )
         if self._targets is not None:
             self._ratios.append(share)
         else:
             self._ratios += [
                 dataclasses.replace(share, cost=PREDICTED_SHARE_COST, is_reported=False),
                 Ratio(
-                    "difference",
+                    DIFFERENCE_NAME,
                     SIZE_NAME,
                     share.shape,
                     total=0.0,
@@ -199,7 +200,7 @@ class Calibration(ModelAnalysis):
     def _create_equations(
         self, estimates: Mapping[str, RatioEstimate], max_step: float
     ) -> ShareEquations:
-        goal = estimates["difference"] if self._targets is None else self._targets
+        goal = estimates[DIFFERENCE_NAME] if self._targets is None else self._targets
         values = dict(zip(self.model.parameter_names, self.parameter_values, strict=True))
         scales = _compute_pair_scales(self.model, values)
         return ShareEquations(
@@ -225,7 +226,7 @@ class Calibration(ModelAnalysis):
         covariances = equations.compute_step_covariances()
         covariance = root @ root.T + directions @ covariances[1] @ directions.T
         covariances[1:] += responses @ responses.T
-        measured = estimator.estimates["difference" if self._targets is None else "share"]
+        measured = estimator.estimates[DIFFERENCE_NAME if self._targets is None else "share"]
         adjustments = self._create_rows("adjustment", shifts, covariances, measured, is_open)
         gaps = self._create_rows(
             "gap", equations.remaining_gaps, equations.compute_gap_covariances(), measured
@@ -330,17 +331,13 @@ class Calibration(ModelAnalysis):
             generator,
             directions=np.hstack([self._directions, self.covariance_root]),
         )
-        [sums] = accumulator.compute_sums([Segmentation(())])
+        sums = accumulator.compute_sums([UNSEGMENTED])
         jacobians, gradients = np.split(sums.gradients["share"], [mode_count], axis=-1)
         first, second = np.triu_indices(mode_count, 1)
         # The matrix is symmetric, but its column for a mode without a constant is zero.
         entry_counts = 1.0 * self._has_constant[first] + self._has_constant[second]
-        values = {
-            SIZE_NAME: sums.trips,
+        values = sums.values | {
             LENGTH_NAME: 1.0 * np.diff(diaries.offsets),
-            "share": sums.predictions["share"],
-            _AVAILABILITY_NAME: sums.predictions[_AVAILABILITY_NAME],
-            "difference": sums.choices - sums.predictions["share"],
             "substitution": -(jacobians + jacobians.mT)[..., first, second] / entry_counts,
         }
         return RatioSource(self._ratios, ResidentSums(values, {"share": gradients}))

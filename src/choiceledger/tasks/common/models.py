@@ -3,7 +3,7 @@
 import dataclasses
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -25,9 +25,10 @@ from choiceledger.model.expressions import (
 from choiceledger.model.families.interface import LOGIT
 from choiceledger.model.specification import IDENTIFIER_COLUMNS, Model, ModelError, parse_model
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import FittedModel, Weight
+from choiceledger.queries.records import Classification, FittedModel, Weight
+from choiceledger.tasks.common.segments import UNSEGMENTED, Segmentation, validate_titles
 from choiceledger.tasks.handlers import Analysis, Flags
-from choiceledger.tasks.ratios.sums import Ratio
+from choiceledger.tasks.ratios.sums import SIZE_NAME, Ratio
 
 MAX_CHANGED_COLUMN_COUNT = 32
 # The cost of predicted shares that only accompany a job's main results.
@@ -67,13 +68,29 @@ class ModelAnalysis(Analysis):
         return find_choice_trips(self.fitted_model, diaries)
 
     def create_ratio(
-        self, name: str, denominator: str, total: float | None = None, cost: float = 1.0
+        self, name: str, segmentation: Segmentation = UNSEGMENTED, size: int = 0, **fields: Any
     ) -> Ratio:
-        """Return a ratio with one cell per alternative that depends on the parameters."""
-        shape, gradient_count = (1, len(self.alternative_names)), self.covariance_root.shape[1]
-        return Ratio(
-            name, denominator, shape, total=total, gradient_count=gradient_count, cost=cost
+        """Return the mean over trips of the named `TripValues`, by default one for each mode."""
+        trips = segmentation.format_key(SIZE_NAME)
+        shape = segmentation.segment_count, size or len(self.alternative_names)
+        ratio = Ratio(
+            segmentation.format_key(name),
+            trips,
+            shape,
+            members=trips if segmentation.column_names else None,
+            gradient_count=self.covariance_root.shape[1],
         )
+        return dataclasses.replace(ratio, **fields)
+
+    def add_segmentations(
+        self, subject: str, classifications: Iterable[Sequence[Classification]]
+    ) -> list[Segmentation]:
+        """Return one segmentation of all trips and then the given ones, and read their columns."""
+        segmentations = [UNSEGMENTED, *map(Segmentation, classifications)]
+        validate_titles([item.format_title(subject) for item in segmentations])
+        names = [name for item in segmentations for name in item.read_names]
+        self.column_names = merge_column_names([*self.column_names, *names])
+        return segmentations
 
 
 def has_selection(model: Model) -> bool:

@@ -99,7 +99,7 @@ def estimate_effective_fraction(release: Release) -> float:
     return float(layers.sum()) ** 2 / mean_square if mean_square else 1.0
 
 
-def detection_fraction(release: Release, cohort_size: int) -> float:
+def detect_fraction(release: Release, cohort_size: int) -> float:
     """Return the share of the residents whose word is 0.5, not -0.5, or 0 if it may be noise."""
     [offset], noise = release.sum_layers()
     share = min(float(offset) + 0.5, 1.0)

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from choiceledger.queries.radial_code import FloatArray
 from choiceledger.tasks.common.models import ModelAnalysis, select_columns, select_terms
 from choiceledger.tasks.common.segments import Segmentation, SegmentSums
 from choiceledger.tasks.handlers import Flags, Rows
+from choiceledger.tasks.ratios.sums import SIZE_NAME, ResidentSums
 
 # Simulation errors average out over the cohort, so these are totals for the cohort. The draws are
 # for one trip of each resident (journal/client-commands.md).
@@ -32,28 +33,13 @@ _CHUNK_ELEMENT_COUNT, _MAX_CHUNK_TRIP_COUNT = 2**18, 2**13
 # Bounds a chunk's `TripValues`, which grow with the numbers of scenarios and measures.
 _CHUNK_VALUE_COUNT = 2**20
 
+# Sums besides the `TripValues` and SIZE_NAME: the observed minus the predicted choices, the trips
+# that some scenario leaves without probabilities or a value, and those with all counted trips.
+DIFFERENCE_NAME, UNDEFINED_NAME, USABLE_NAME = "difference", "undefined", "usable trips"
+
 # Returns arrays of shape (category_count, set_count, trip_count) to sum, by name. A trip with a
-# non-finite value is undefined.
+# non-finite value is undefined. One of them is "share", the probabilities as recorded.
 TripValues = Callable[[TripPredictions], Mapping[str, FloatArray]]
-
-
-@dataclass(frozen=True)
-class PredictedSums:
-    """Weighted sums over the predicted trips. The leading axes are (resident, segment).
-
-    Attributes:
-        trips, undefined_trips: a last axis of size 1. A trip is undefined, and left out of the
-            other sums, if some scenario gives it no probabilities or no value.
-        choices: the last axis is the alternative.
-        predictions: by the names of the `TripValues`. The last axis is the category.
-        gradients: those of predictions, with a last axis as in `ResidentSums`.
-    """
-
-    trips: FloatArray
-    undefined_trips: FloatArray
-    choices: FloatArray
-    predictions: dict[str, FloatArray]
-    gradients: dict[str, FloatArray]
 
 
 class SimulationSize(NamedTuple):
@@ -106,8 +92,11 @@ class PredictionAccumulator:
 
     def compute_sums(
         self, segmentations: Sequence[Segmentation], *, needs_choice: bool = True
-    ) -> list[PredictedSums]:
-        """Sum over the trips that the fit would use. Without needs_choice, its filter decides."""
+    ) -> ResidentSums:
+        """Sum over the trips that the fit would use. Without needs_choice, its filter decides.
+
+        The keys are those of `Segmentation.format_key`. Undefined trips are in no other sum.
+        """
         analysis, diaries = self._analysis, self._diaries
         # The predictor evaluates the utilities, so this design has only the choices and the filter.
         model = replace(select_terms(analysis.fitted_model, ()), weight_column=None, max_weight=1.0)
@@ -120,14 +109,19 @@ class PredictionAccumulator:
         # Trips that the user holds must not be left out unnoticed.
         is_usable = is_usable if needs_choice else is_selected
         gradients = self._sum_gradients(targets, is_counted)
-        results, weights = [], self._weights * is_counted
-        for target, *predicted in zip(targets, predictions, gradients, strict=True):
+        sums, weights = ResidentSums({}), self._weights * is_counted
+        for item, target, *predicted in zip(
+            segmentations, targets, predictions, gradients, strict=True
+        ):
+            values, derivatives = map(self._split_categories, predicted)
             choices = target.sum_bins(weights, design.chosen, len(analysis.alternative_names))
-            trips = target.sum_trips(weights)
-            undefined_trips = target.sum_trips(self._weights * (is_usable & ~is_counted))
-            named_sums = map(self._split_categories, predicted)
-            results.append(PredictedSums(trips, undefined_trips, choices, *named_sums))
-        return results
+            values[DIFFERENCE_NAME] = choices - values["share"]
+            values[SIZE_NAME] = target.sum_trips(weights)
+            values[UNDEFINED_NAME] = target.sum_trips(self._weights * (is_usable & ~is_counted))
+            values[USABLE_NAME] = values[SIZE_NAME] + values[UNDEFINED_NAME]
+            sums.values.update({item.format_key(name): x for name, x in values.items()})
+            sums.gradients.update({item.format_key(name): x for name, x in derivatives.items()})
+        return sums
 
     def _split_categories(self, sums: FloatArray) -> dict[str, FloatArray]:
         stops = np.cumsum(list(self._category_counts.values()))

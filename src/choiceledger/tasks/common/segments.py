@@ -65,6 +65,10 @@ class Segmentation:
     def format_title(self, subject: str) -> str:
         return f"{subject} by {', '.join(self.column_names)}" if self.column_names else subject
 
+    def format_key(self, name: str) -> str:
+        """Return the key of the named sums by these segments. No scenario's name has a colon."""
+        return ":".join([name, *self.column_names])
+
     def format_name(self, statistic: str, segment: int) -> str:
         """Return a name such as share.transit[purpose=work]."""
         pairs = zip(self.column_names, self.keys[segment], strict=True)
@@ -201,3 +205,6 @@ def _classify_column(reader: ColumnReader, classification: Classification) -> ND
         classes += values >= edge
     classes *= np.isfinite(values)
     return classes - 1
+
+
+UNSEGMENTED = Segmentation(())

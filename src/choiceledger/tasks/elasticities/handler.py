@@ -1,7 +1,5 @@
 """The task `elasticities`: the relative change of each mode's share with each of some columns."""
 
-import dataclasses
-
 import numpy as np
 
 from choiceledger.base.names import compute_name_key
@@ -19,16 +17,14 @@ from choiceledger.tasks.common.models import (
     validate_changed_columns,
 )
 from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
-from choiceledger.tasks.common.segments import Segmentation
+from choiceledger.tasks.common.segments import UNSEGMENTED
 from choiceledger.tasks.elasticities.record import ElasticityTask
 from choiceledger.tasks.handlers import BlockSource, QuerySequence, TaskKind
 from choiceledger.tasks.ratios.estimator import RatioEstimator
 from choiceledger.tasks.ratios.queries import validate_size
 from choiceledger.tasks.ratios.sums import (
     SHARE_LIMITS,
-    SIZE_NAME,
     RatioSource,
-    ResidentSums,
 )
 
 # Elasticities are central differences over this relative change of a column.
@@ -46,11 +42,10 @@ class Elasticities(ModelAnalysis):
             for name in self._columns
             for factor in (1 - _RELATIVE_STEP, 1 + _RELATIVE_STEP)
         ]
-        self._ratios = [
-            self.create_ratio("share", SIZE_NAME, total=1.0, cost=PREDICTED_SHARE_COST)
-        ] + [
-            dataclasses.replace(
-                self.create_ratio(f"response to {column}", "share"),
+        self._ratios = [self.create_ratio("share", total=1.0, cost=PREDICTED_SHARE_COST)] + [
+            self.create_ratio(
+                f"response to {column}",
+                denominator="share",
                 unit=_MAX_EXPECTED_ELASTICITY,
                 has_category_denominators=True,
             )
@@ -79,9 +74,7 @@ class Elasticities(ModelAnalysis):
         accumulator = PredictionAccumulator(
             self, predictor, self._compute_values, counts, diaries, generator
         )
-        [sums] = accumulator.compute_sums([Segmentation(())])
-        values = sums.predictions | {SIZE_NAME: sums.trips}
-        return RatioSource(self._ratios, ResidentSums(values, sums.gradients))
+        return RatioSource(self._ratios, accumulator.compute_sums([UNSEGMENTED]))
 
     def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
         shares = predictions.probabilities

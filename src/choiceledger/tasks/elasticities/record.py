@@ -6,7 +6,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from choiceledger.dictionary.records import Dictionary
-from choiceledger.dictionary.tasks import FittedModelTask, list_column_ranges, resolve_weight
+from choiceledger.dictionary.tasks import FittedModelTask, resolve_weight
 from choiceledger.queries.records import (
     FittedModel,
     Weight,
@@ -14,7 +14,10 @@ from choiceledger.queries.records import (
 
 
 class ElasticityTask(FittedModelTask, frozen=True, tag="elasticities"):
-    """Estimate the elasticity of every alternative's share with respect to each column."""
+    """Estimate the elasticity of every alternative's share with respect to each column.
+
+    Only tasks of earlier releases have column_ranges.
+    """
 
     fits: tuple[FittedModel]
     columns: tuple[str, ...]
@@ -25,10 +28,7 @@ class ElasticityTask(FittedModelTask, frozen=True, tag="elasticities"):
         self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()
     ) -> Self:
         task = super().resolve(dictionary, narrowed_columns)
-        if dictionary is None:
-            return task
-        ranges = list_column_ranges(task.fits[0].model_text, (), dictionary)
-        return replace(task, column_ranges=ranges, weight=resolve_weight(self.weight, dictionary))
+        return replace(task, weight=resolve_weight(self.weight, dictionary))
 
     def count_model_evaluations(self) -> int:
         return 1 + len(self.columns)

@@ -1,6 +1,5 @@
 """The task `predict`: a fit's mode shares and other `measures`, as recorded and under scenarios."""
 
-import dataclasses
 import functools
 import itertools
 import math
@@ -29,11 +28,13 @@ from choiceledger.tasks.common.models import (
     select_columns,
 )
 from choiceledger.tasks.common.predicted_sums import (
+    UNDEFINED_NAME,
+    USABLE_NAME,
     PredictionAccumulator,
     SimulationSize,
     plan_local_simulation,
 )
-from choiceledger.tasks.common.segments import Segmentation, validate_titles
+from choiceledger.tasks.common.segments import Segmentation
 from choiceledger.tasks.handlers import (
     TOO_NOISY_ESTIMATE,
     Answer,
@@ -55,17 +56,14 @@ from choiceledger.tasks.ratios.sums import (
     SIZE_NAME,
     Ratio,
     RatioSource,
-    ResidentSums,
 )
 
 MAX_SCENARIO_COUNT = 16
 
-# By segmentation, then by the name of the output.
-_OutputRatios = Mapping[Segmentation, Mapping[str, Ratio]]
 # One trip's simulated probability is then within about 0.01.
 _TRIP_DRAW_COUNT, _CHUNK_ELEMENT_COUNT = 256, 2**16
 _SCENARIO_NAME = re.compile(r"\w[\w %+-]{0,63}")
-_UNDEFINED_RATIO = Ratio("undefined", "usable trips", (1, 1), cost=0.1, is_reported=False)
+_UNDEFINED_RATIO = Ratio(UNDEFINED_NAME, USABLE_NAME, (1, 1), cost=0.1, is_reported=False)
 _MIN_REPORTED_UNDEFINED_SHARE = 5e-4
 # Whether a resident has an undefined trip. It needs no clip bound, so it is always measured.
 _OMISSION_BLOCK = Block("omissions", 1, 0.5)
@@ -97,17 +95,15 @@ class Prediction(ModelAnalysis):
         expressions = [item for measure in self._measures for item in measure.expressions]
         modes.validate_columns(expressions)
         expressions += [item for scenario in self._scenarios.values() for item in scenario.values()]
-        segmentations = [Segmentation(items) for items in ((), *task.segmentations)]
-        validate_titles([item.format_title("Predicted shares") for item in segmentations])
-        segment_names = [name for item in segmentations for name in item.read_names]
-        names = merge_column_names([*self.column_names, *segment_names], expressions)
+        self._segmentations = self.add_segmentations("Predicted shares", task.segmentations)
+        names = merge_column_names(self.column_names, expressions)
         self.column_names = tuple(x for x in names if not x.startswith(PRIVATE_PREFIX))
         self._outputs = [output for measure in self._measures for output in measure.outputs]
-        self._output_ratios = {
-            item: {output.name: self._create_output_ratio(output, item) for output in self._outputs}
-            for item in segmentations
-        }
-        self._ratios = [ratio for item in self._output_ratios.values() for ratio in item.values()]
+        self._ratios = [
+            self.create_ratio(x.name, item, x.category_count, total=x.total, cost=x.cost)
+            for item in self._segmentations
+            for x in self._outputs
+        ]
         self._ratios += [_UNDEFINED_RATIO] * bool(expressions)
         if is_private:
             validate_size(self._ratios)
@@ -122,35 +118,25 @@ class Prediction(ModelAnalysis):
             share = float(np.clip((noise / _OMISSION_NOISE) ** 2, *_OMISSION_SHARE_LIMITS))
             omissions = yield Query(_OMISSION_BLOCK.name, share, (_OMISSION_BLOCK,))
             release = omissions.releases[_OMISSION_BLOCK.name]
-            if norms.detection_fraction(release, omissions.cohort_size) and not (
+            if norms.detect_fraction(release, omissions.cohort_size) and not (
                 yield from confirm_count(COUNT_STAGE, 1.0)
             ):
                 return _TOO_FEW_ESTIMATE
         yield from estimator.measure_centres()
         yield from estimator.choose_caps()
         yield from estimator.measure_sums()
-        tables = self._create_tables(estimator.estimates, self._output_ratios)
+        tables = self._create_tables(estimator.estimates)
         warnings = rows.list_cap_warnings(estimator.list_caps())
         if omissions:
             warnings[:0] = _list_warnings(estimator.estimates[_UNDEFINED_RATIO.name], omissions)
         return rows.create_estimate(tables, estimator.last_answer, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        all_sums = self._create_accumulator(diaries, generator).compute_sums(
-            list(self._output_ratios)
-        )
-        result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})
-        usable_trips = all_sums[0].trips + all_sums[0].undefined_trips
-        result.values[_UNDEFINED_RATIO.denominator] = usable_trips
-        for sums, ratios in zip(all_sums, self._output_ratios.values(), strict=True):
-            result.values[ratios["share"].denominator] = sums.trips
-            for name, ratio in ratios.items():
-                result.values[ratio.name] = sums.predictions[name]
-                result.gradients[ratio.name] = sums.gradients[name]
-        source = RatioSource(self._ratios, result)
+        sums = self._create_accumulator(diaries, generator).compute_sums(self._segmentations)
+        source = RatioSource(self._ratios, sums)
         words = {
-            _OMISSION_BLOCK.name: np.sign(all_sums[0].undefined_trips) - 0.5,
-            COUNT_STAGE: np.sign(all_sums[0].trips) - 0.5,
+            _OMISSION_BLOCK.name: np.sign(sums.values[UNDEFINED_NAME]) - 0.5,
+            COUNT_STAGE: np.sign(sums.values[SIZE_NAME]) - 0.5,
         }
 
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
@@ -165,20 +151,19 @@ class Prediction(ModelAnalysis):
 
         The trips are one diary, and need no choice.
         """
-        segment_count = max(item.segment_count for item in self._output_ratios)
+        segment_count = max(item.segment_count for item in self._segmentations)
         size = plan_local_simulation(diaries.trip_count, segment_count)
         accumulator = self._create_accumulator(diaries, np.random.default_rng(0), size)
-        all_sums, tables = accumulator.compute_sums([*self._output_ratios], needs_choice=False), []
-        for sums, (segmentation, ratios) in zip(all_sums, self._output_ratios.items(), strict=True):
-            counts = sums.trips.sum(axis=0)
-            counts, estimates = np.where(counts > 0, counts, np.nan), {}
-            for name, ratio in ratios.items():
-                estimates[ratio.name] = estimate = create_empty_estimate(ratio)
-                estimate.values = sums.predictions[name].sum(axis=0) / counts
-                estimate.gradients = sums.gradients[name].sum(axis=0) / counts[..., np.newaxis]
-            tables += self._create_tables(estimates, {segmentation: ratios})
-        defined, undefined = all_sums[0].trips.sum(), all_sums[0].undefined_trips.sum()
-        return tables, float(undefined / (defined + undefined)) if defined else 1.0
+        sums = accumulator.compute_sums(self._segmentations, needs_choice=False)
+        estimates = {ratio.name: create_empty_estimate(ratio) for ratio in self._ratios}
+        for ratio in (item for item in self._ratios if item.name in sums.gradients):
+            counts, estimate = sums.values[ratio.denominator].sum(axis=0), estimates[ratio.name]
+            counts = np.where(counts > 0, counts, np.nan)
+            estimate.values = sums.values[ratio.name].sum(axis=0) / counts
+            estimate.gradients = sums.gradients[ratio.name].sum(axis=0) / counts[..., np.newaxis]
+        defined, undefined = (sums.values[name].sum() for name in (SIZE_NAME, UNDEFINED_NAME))
+        fraction = float(undefined / (defined + undefined)) if defined else 1.0
+        return self._create_tables(estimates), fraction
 
     def compute_probabilities(self, diaries: Diaries) -> dict[str, FloatArray]:
         """Return each trip's probabilities by the names of the shares, or NaN if it has none."""
@@ -213,15 +198,17 @@ class Prediction(ModelAnalysis):
             size=size,
         )
 
-    def _create_tables(
-        self, estimates: Mapping[str, RatioEstimate], output_ratios: _OutputRatios
-    ) -> list[ResultTable]:
-        self._widen_surpluses(estimates, output_ratios)
+    def _create_tables(self, estimates: Mapping[str, RatioEstimate]) -> list[ResultTable]:
+        if surplus := self._surplus:
+            items = self._segmentations, surplus.outputs, surplus.lognormal_costs
+            for segmentation, output, cost in itertools.product(*items):
+                estimate = estimates[segmentation.format_key(output.name)]
+                estimate.margins += compute_skew_margins(self, cost, estimate.gradients)
         return [
             _create_table(
-                layout, segmentation, [estimates[ratios[name].name] for name in layout.output_names]
+                layout, item, [estimates[item.format_key(x)] for x in layout.output_names]
             )
-            for segmentation, ratios in output_ratios.items()
+            for item in self._segmentations
             for measure in self._measures
             for layout in measure.tables
         ]
@@ -230,17 +217,6 @@ class Prediction(ModelAnalysis):
         if self._surplus and (cost := self._surplus.tilted_cost):
             return TiltedPredictor(self.model, scenarios, cost)
         return ChoicePredictor(self.model, scenarios)
-
-    def _widen_surpluses(
-        self, estimates: Mapping[str, RatioEstimate], output_ratios: _OutputRatios
-    ) -> None:
-        if not self._surplus:
-            return
-        for ratios, output, cost in itertools.product(
-            output_ratios.values(), self._surplus.outputs, self._surplus.lognormal_costs
-        ):
-            estimate = estimates[ratios[output.name].name]
-            estimate.margins += compute_skew_margins(self, cost, estimate.gradients)
 
     def _create_measures(self, task: PredictionTask) -> list[measures.Measure]:
         scenarios = self._scenarios
@@ -261,20 +237,6 @@ class Prediction(ModelAnalysis):
                     )
                 )
         return items
-
-    def _create_output_ratio(self, output: measures.Output, segmentation: Segmentation) -> Ratio:
-        ratio = Ratio(
-            segmentation.format_title(f"{output.name}:"),
-            SIZE_NAME,
-            (segmentation.segment_count, output.category_count),
-            total=output.total,
-            gradient_count=self.covariance_root.shape[1],
-            cost=output.cost,
-        )
-        if not segmentation.column_names:
-            return ratio
-        trips = segmentation.format_title("trips")
-        return dataclasses.replace(ratio, denominator=trips, members=trips)
 
     def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
         groups = (measure.compute_values(predictions) for measure in self._measures)
@@ -324,7 +286,7 @@ def _list_warnings(undefined: RatioEstimate, omissions: Answer) -> list[str]:
     release = omissions.releases[_OMISSION_BLOCK.name]
     [offset], resident_noise = release.sum_layers()
     max_resident_share = min(offset + 0.5 + INTERVAL_Z * resident_noise, 1)
-    resident_share = norms.detection_fraction(release, omissions.cohort_size)
+    resident_share = norms.detect_fraction(release, omissions.cohort_size)
     if share > max(norms.MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
         subject = f"about {min(share, 1):.1%} of the trips are left out"
     elif resident_share > _MIN_REPORTED_UNDEFINED_SHARE:

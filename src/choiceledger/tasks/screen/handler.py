@@ -95,7 +95,7 @@ class Screening(ModelAnalysis):
         blocks = tuple(Block(f"omitted {name}", 1, 0.5) for name in self.term_names)
         answer = yield Query(_OMISSION_STAGE, _OMISSION_BUDGET_FRACTION, blocks)
         shares = {
-            name: norms.detection_fraction(release, answer.cohort_size)
+            name: norms.detect_fraction(release, answer.cohort_size)
             for name, release in zip(self.term_names, answer.releases.values(), strict=True)
         }
         groups = [[name] for name, share in shares.items() if share]

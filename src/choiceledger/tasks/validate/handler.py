@@ -1,6 +1,6 @@
 """The task `validate`: a fit's predicted shares against the observed ones, by segment."""
 
-import dataclasses
+from functools import partial
 
 import numpy as np
 
@@ -9,9 +9,9 @@ from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.queries.records import Estimate, JobContext
 from choiceledger.queries.results import ResultTable
 from choiceledger.tasks.common import rows
-from choiceledger.tasks.common.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
-from choiceledger.tasks.common.predicted_sums import PredictionAccumulator
-from choiceledger.tasks.common.segments import Segmentation, validate_titles
+from choiceledger.tasks.common.models import PREDICTED_SHARE_COST, ModelAnalysis
+from choiceledger.tasks.common.predicted_sums import DIFFERENCE_NAME, PredictionAccumulator
+from choiceledger.tasks.common.segments import Segmentation
 from choiceledger.tasks.handlers import BlockSource, QuerySequence, TaskKind
 from choiceledger.tasks.ratios.estimates import RatioEstimate
 from choiceledger.tasks.ratios.estimator import RatioEstimator
@@ -19,10 +19,8 @@ from choiceledger.tasks.ratios.queries import validate_size
 from choiceledger.tasks.ratios.sums import (
     SHARE_DIFFERENCE_LIMITS,
     SHARE_LIMITS,
-    SIZE_NAME,
     Ratio,
     RatioSource,
-    ResidentSums,
 )
 from choiceledger.tasks.validate.record import ValidationTask
 
@@ -32,10 +30,7 @@ _SUBJECT = "Observed and predicted shares"
 class Validation(ModelAnalysis):
     def __init__(self, task: ValidationTask) -> None:
         super().__init__(task.fits[0], task.weight)
-        self._segmentations = [Segmentation(items) for items in ((), *task.segmentations)]
-        validate_titles([item.format_title(_SUBJECT) for item in self._segmentations])
-        names = [name for item in self._segmentations for name in item.read_names]
-        self.column_names = merge_column_names([*self.column_names, *names])
+        self._segmentations = self.add_segmentations(_SUBJECT, task.segmentations)
         self._ratio_pairs = [self._create_ratios(item) for item in self._segmentations]
         self._ratios = [ratio for pair in self._ratio_pairs for ratio in pair]
         validate_size(self._ratios)
@@ -59,33 +54,17 @@ class Validation(ModelAnalysis):
             diaries,
             generator,
         )
-        all_sums = accumulator.compute_sums(self._segmentations)
-        result = ResidentSums({SIZE_NAME: all_sums[0].trips})
-        for sums, (predicted, difference) in zip(all_sums, self._ratio_pairs, strict=True):
-            result.values[predicted.denominator] = sums.trips
-            result.values[predicted.name] = sums.predictions["share"]
-            result.gradients[predicted.name] = sums.gradients["share"]
-            result.values[difference.name] = sums.choices - sums.predictions["share"]
-        return RatioSource(self._ratios, result)
+        return RatioSource(self._ratios, accumulator.compute_sums(self._segmentations))
 
     def _create_ratios(self, segmentation: Segmentation) -> tuple[Ratio, Ratio]:
         """Return the ratios of the predicted shares, and of the observed minus the predicted."""
-        title = segmentation.format_title(_SUBJECT)
-        predicted = dataclasses.replace(
-            self.create_ratio(f"{title}/predicted", f"{title}/trips", total=1.0),
-            shape=(segmentation.segment_count, len(self.alternative_names)),
-            members=f"{title}/trips" if segmentation.column_names else None,
-            has_sampling_error=True,
-            cost=PREDICTED_SHARE_COST,
+        create_ratio = partial(
+            self.create_ratio, segmentation=segmentation, has_sampling_error=True
         )
-        difference = dataclasses.replace(
-            predicted,
-            name=f"{title}/difference",
-            total=0.0,
-            gradient_count=0,
-            cost=1.0,
+        return (
+            create_ratio("share", total=1.0, cost=PREDICTED_SHARE_COST),
+            create_ratio(DIFFERENCE_NAME, total=0.0, gradient_count=0),
         )
-        return predicted, difference
 
     def _create_table(
         self, segmentation: Segmentation, predicted: RatioEstimate, difference: RatioEstimate
