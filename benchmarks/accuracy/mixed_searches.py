@@ -100,17 +100,31 @@ def main(variant_count, diary_count, resident_count, precision, epsilon, checked
     fit, fit_rho, fit_seconds = measure_job(
         FitTask(spec.model_text, precision=precision), diaries, rows, epsilon, seed
     )
+
+    def fit_variant(title, text, base_text, base):
+        values = dict(zip(base.parameter_names, base.parameters.tolist(), strict=True))
+        task = FitTask(text, start_values=values, precision=precision)
+        task = create_variant_task(task, name_record(base_text, values, base.estimate), True)
+        job, rho, seconds = measure_job(task, diaries, rows, epsilon, seed + 1)
+        click.echo(
+            f"{title}: {rho / fit_rho:.2f} of a fit's rho, {seconds / fit_seconds:.2f} of its "
+            f"time, precision {job.estimate.statistics['precision'][0]:.2f}"
+        )
+        return job
+
     for name in OPTIONAL_NAMES[::2]:
         text = spec.model_text.replace(f"{name} = {{}}", f"{name} = {{ fixed = 0 }}")
-        start_values = dict(zip(fit.parameter_names, fit.parameters.tolist(), strict=True))
-        task = FitTask(text, start_values=start_values, precision=precision)
-        task = create_variant_task(task, name_record(spec.model_text, start_values, fit.estimate))
-        job, rho, seconds = measure_job(task, diaries, rows, epsilon, seed)
-        click.echo(
-            f"without {name}, from that fit: {rho / fit_rho:.2f} of its rho, "
-            f"{seconds / fit_seconds:.2f} of its time, "
-            f"precision {job.estimate.statistics['precision'][0]:.2f}"
-        )
+        fit_variant(f"without {name}", text, spec.model_text, fit)
+    text = spec.model_text.replace("[parameters]", "[parameters]\nb_null = {}")
+    text = text.replace("b_rain_bike * ", "b_null * income * rain + b_rain_bike * ")
+    fit_variant("with a term that has no effect", text, spec.model_text, fit)
+    text = spec.model_text.replace("b_rain_walk = {}", "b_rain_walk = { fixed = 0 }")
+    base, _, _ = measure_job(FitTask(text, precision=precision), diaries, rows, epsilon, seed + 2)
+    job = fit_variant("with b_rain_walk, from a fit without it", spec.model_text, text, base)
+    deviations = (job.parameters - fit.parameters) / fit.standard_errors
+    click.echo(f"  it is at most {np.abs(deviations).max():.1f} standard errors from the first fit")
+    if not variant_count:
+        return
     variants = expand_files({"metro": create_catalog_text()})
     indices = np.random.default_rng(seed).permutation(len(variants))[:variant_count]
     task = SearchTask(

@@ -171,3 +171,20 @@ def test_cancelled_fit_is_extended_from_its_rounds(cluster):
     assert (
         extended.converged and 0 < extended.statistics["reused_rho"].value <= job.rho_spent * 1.001
     )
+
+
+def test_variant_that_adds_a_term_reuses_the_earlier_sums(cluster):
+    client, options = cluster.client, {"purpose": PURPOSE, "precision": 1.2, "epsilon": 2000.0}
+    text = MODEL_TEXT.replace("b_cost = {}", "b_cost = {}\nb_fare = {}")
+    text = text.replace('"asc_transit +', '"asc_transit + b_fare * cost_transit +')
+    base = client.fit(text, **options)
+    text = text.replace("b_fare = {}", "b_fare = {}\nb_ride = {}")
+    text = text.replace('"asc_transit +', '"asc_transit + b_ride * time_transit +')
+    variant = client.fit(text, start_from=base, **options)
+    assert variant.converged and variant.statistics["reused_rho"].value == pytest.approx(
+        base.job.rho_spent
+    )
+    for name, value in variant.estimates.items():
+        assert value == pytest.approx(
+            TRUE_VALUES.get(name, 0), abs=4 * variant.standard_errors[name]
+        )

@@ -14,8 +14,10 @@ from choiceledger.estimation.session import FitSession
 from choiceledger.estimation.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
+from choiceledger.queries.absence import compute_outage_ratios
+from choiceledger.queries.blocks import Release
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import Estimate
+from choiceledger.queries.records import Estimate, StepResult
 from choiceledger.tasks.search.statistics import Subspace
 
 
@@ -66,6 +68,22 @@ class BaseFit:
     def trip_count(self) -> float:
         """The mean over the residents who have a usable trip."""
         return max(self.scales.trip_count / self.scales.active_fraction, 1.0)
+
+    def compute_absence_variance(self, release: Release, result: StepResult) -> float:
+        """Return what absence and departures add to a later mean of values with a variance of 1.
+
+        The base's own outage is in outage_covariance, so only a change of it counts.
+        """
+        changed_share = (result.changed_count - self.changed_count) / result.eligible_count
+        changed_share += max(self.outage_share - release.absence.outage_share, 0)
+        absence = release.absence.exclude_outage(
+            min(self.outage_share, release.absence.outage_share)
+        )
+        return float(
+            absence.compute_variances(np.ones(1))[0]
+            + compute_outage_ratios(changed_share, self.scales.active_fraction) ** 2
+            + (1 / result.cohort_size - 1 / result.eligible_count)
+        )
 
 
 def create_base_fit(

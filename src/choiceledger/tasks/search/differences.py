@@ -15,7 +15,6 @@ import numpy as np
 
 from choiceledger.estimation.session import Procedure
 from choiceledger.estimation.tuning import TUNING
-from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
@@ -267,17 +266,7 @@ class _Rounds:
         self.cap_factor = max(cap_factor, self.cap_factor) if is_steering else cap_factor
         self.knot_factor = max(max(x.cap for x in means) / mean_norm / 4, 1.0)
         # Absent residents and departures affect a difference in proportion to its size.
-        # The base's outage is in its outage_covariance, so only a change of it counts here.
-        changed_share = (result.changed_count - base.changed_count) / result.eligible_count
-        changed_share += max(base.outage_share - release.absence.outage_share, 0)
-        absence = release.absence.exclude_outage(
-            min(base.outage_share, release.absence.outage_share)
-        )
-        absence_factor = (
-            absence.compute_variances(np.ones(1))[0]
-            + compute_outage_ratios(changed_share, base.scales.active_fraction) ** 2
-            + (1 / result.cohort_size - 1 / result.eligible_count)
-        )
+        absence_factor = base.compute_absence_variance(release, result)
         for member, point, row, mean, length in zip(
             members, points, rows, means, lengths, strict=True
         ):

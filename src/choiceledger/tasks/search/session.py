@@ -27,6 +27,7 @@ from choiceledger.tasks.search.base_fits import BaseFit, create_base_fit
 from choiceledger.tasks.search.catalog import MAX_VARIANT_COUNT
 from choiceledger.tasks.search.members import FittedPoint
 from choiceledger.tasks.search.statistics import (
+    AdditionQuery,
     FitQuery,
     MoveQuery,
     RankingQuery,
@@ -146,7 +147,7 @@ class SearchSession:
         return sums
 
     def run_query(
-        self, query: MoveQuery | RankingQuery, **fields: object
+        self, query: MoveQuery | RankingQuery | AdditionQuery, **fields: object
     ) -> Procedure[tuple[dict[str, Release], StepResult]]:
         """The costs of query's blocks are in rho units. fields replace those of its plan."""
         cost = math.ceil(sum(block.cost for block in query.blocks))

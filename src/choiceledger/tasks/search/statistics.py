@@ -108,7 +108,26 @@ class RankingQuery(_Statistic, frozen=True, tag="search/ranking/1"):
         return sum(map(len, self.points.values()))
 
 
-SearchStatistic = FitQuery | MoveQuery | RankingQuery
+class AdditionQuery(_Statistic, frozen=True, tag="search/additions/1"):
+    """Derivatives of the only union at a base's point, along the last added_count of axes.
+
+    Blocks, each with another for its norm:
+        scores: along those axes.
+        hessian, products: their rows of the negative Hessian and of the scores' outer product.
+    """
+
+    blocks: tuple[Block, ...]
+    mean_weight: float
+    coordinates: Coordinates
+    point: FloatArray
+    axes: FloatArray
+    added_count: int
+
+    def count_candidates(self) -> int:
+        return (1 + self.added_count) * (2 + len(self.point))
+
+
+SearchStatistic = FitQuery | MoveQuery | RankingQuery | AdditionQuery
 
 
 def restore_fit_plan(plan: QueryPlan, query: FitQuery) -> QueryPlan:

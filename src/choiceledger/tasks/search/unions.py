@@ -84,6 +84,15 @@ def group_models(texts: Sequence[str], labels: Mapping[str, Sequence[str]]) -> l
     return list(itertools.chain.from_iterable(unions.values()))
 
 
+def create_union_text(
+    base_text: str, member: Model, labels: Mapping[str, Sequence[str]]
+) -> str | None:
+    """Return base_text with the linear terms that member needs, if it can take them."""
+    union = Union(base_text, [0], MAX_PARAMETER_COUNT)
+    is_alike = _describe_structure(union.model) == _describe_structure(member)
+    return union.model_text if is_alike and _extend_union(union, member, labels) else None
+
+
 def find_embedding(union: Model, member: Model) -> FloatArray | None:
     """Return the matrix that maps member's parameters to union's with equal probabilities.
 

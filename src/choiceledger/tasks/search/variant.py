@@ -1,9 +1,10 @@
-"""A fit of one restriction of an earlier fit's model, as a search of that one member.
+"""A fit that drops, merges or adds linear terms of an earlier one, as a search of one member.
 
 The earlier fit's record is the base, so the job pays only for the differences from its scores.
 """
 
 import math
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -19,6 +20,7 @@ from choiceledger.estimation.task import FitTask
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, RHO_UNIT
 from choiceledger.queries.records import Estimate, JobContext
+from choiceledger.tasks.search.additions import add_terms
 from choiceledger.tasks.search.base_fits import BaseFit, create_base_fit
 from choiceledger.tasks.search.continuation import (
     continue_task,
@@ -32,7 +34,7 @@ from choiceledger.tasks.search.planner import MAX_RANKING_COST, MIN_BATCH_COST, 
 from choiceledger.tasks.search.ranking import rank_members
 from choiceledger.tasks.search.session import SearchSession
 from choiceledger.tasks.search.statistics import Subspace
-from choiceledger.tasks.search.unions import find_embedding
+from choiceledger.tasks.search.unions import create_union_text, find_embedding
 
 # The factor by which a base's standard errors may exceed the variant's precision.
 _BASE_TOLERANCE = 1.04
@@ -45,13 +47,21 @@ _TYPICAL_COST = 1 / 20
 # Of the job's budget, the most for continuing the base.
 _MAX_BASE_FRACTION = 3 / 4
 _MAX_PASS_COUNT = 2
+# Of the base's parameters. More added terms cost about as much as an ordinary fit.
+_MAX_ADDED_FRACTION = 1 / 4
 
 
-def create_variant_task(task: FitTask, record: bytes, is_extension: bool = False) -> FitTask | None:
+def create_variant_task(
+    task: FitTask,
+    record: bytes,
+    is_extension: bool = False,
+    labels: Mapping[str, Sequence[str]] | None = None,
+) -> FitTask | None:
     """Return task as a variant of the fit that made record, if it can be one.
 
     That fit must be precise enough, unless task extends a job that was already its variant. One
-    that left trips out may have needed columns that the variant does not.
+    that left trips out may have needed columns that the variant does not, and an added term must
+    leave no trip out. labels are as in `group_models`.
     """
     source = get_record_source(record)
     base_model, model = parse_model(source.model_text), parse_model(task.model_text)
@@ -59,13 +69,19 @@ def create_variant_task(task: FitTask, record: bytes, is_extension: bool = False
     has_same_trips |= not has_omitted_trips(source.estimate)
     if not (is_extension or (has_same_trips and _is_precise(source.estimate, task.precision))):
         return None
-    if (
-        task.proposer != "surrogate"
-        or task.iteration_count
-        or find_embedding(base_model, model) is None
-    ):
+    if task.proposer != "surrogate" or task.iteration_count:
         return None
-    return msgspec.structs.replace(task, base_record=record, base_model_text=source.model_text)
+    text: str | None = source.model_text
+    if find_embedding(base_model, model) is None:
+        text = (
+            None
+            if task.can_omit_trips
+            else create_union_text(source.model_text, model, labels or {})
+        )
+        size = len(base_model.parameters)
+        if not text or len(parse_model(text).parameters) - size > _MAX_ADDED_FRACTION * size:
+            return None
+    return msgspec.structs.replace(task, base_record=record, base_model_text=text)
 
 
 def forecast_variant_cost(task: FitTask, context: JobContext) -> int:
@@ -116,7 +132,9 @@ def _continue_base(task: FitTask, record: bytes, precision: float) -> FitTask:
     return continue_task(task, record)
 
 
-def _restore_base(data: bytes, resident_count: int) -> tuple[FittedPoint, BaseFit | None]:
+def _restore_base(
+    data: bytes, subspace: Subspace, resident_count: int
+) -> tuple[FittedPoint, BaseFit | None]:
     record, source = decode_record(data), get_record_source(data)
     assert record, "the record is of another version"
     model = parse_model(source.model_text)
@@ -126,12 +144,12 @@ def _restore_base(data: bytes, resident_count: int) -> tuple[FittedPoint, BaseFi
     inference = infer_optimum(
         record.scales, carry_measurements(model, record.measurements), context
     )
-    session.outcome, subspace = (record.scales, inference), Subspace(0, np.eye(len(values)))
+    session.outcome = record.scales, inference
     root = FittedPoint(
         values,
         source.estimate,
         0,
-        values,
+        subspace.embedding @ values,
         record.mean_weight,
         record.changed_count,
         inference.active_fractions,
@@ -147,14 +165,27 @@ class VariantPlanner(ProcedurePlanner):
 
     def __init__(self, task: FitTask, context: JobContext) -> None:
         self._task, self._model, self._estimate = task, parse_model(task.model_text), Estimate(0.0)
-        embedding = find_embedding(parse_model(task.base_model_text), self._model)
+        self._union = parse_model(task.base_model_text)
+        base_model = parse_model(get_record_source(task.base_record).model_text)
+        embedding, base_embedding = (
+            find_embedding(self._union, self._model),
+            np.eye(len(base_model.parameters)),
+        )
+        self._has_additions = len(self._union.parameters) > len(base_embedding)
+        if self._has_additions:
+            base_embedding = 1.0 * np.equal.outer(
+                self._union.parameter_names, base_model.parameter_names
+            )
         assert embedding is not None, "the task is not from create_variant_task"
+        self._subspace = Subspace(0, base_embedding)
         self._base_units = _count_units(task.base_record)
         self._embedding, self._checkpoint_record = embedding, b""
-        self._root, self._base = _restore_base(task.base_record, context.resident_count)
-        start = np.linalg.lstsq(embedding, self._root.values)[0].astype(np.float64)
+        self._root, self._base = _restore_base(
+            task.base_record, self._subspace, context.resident_count
+        )
+        start = np.linalg.lstsq(embedding, self._root.union_values)[0].astype(np.float64)
         self._first_precision = 0.0
-        if self._base:
+        if self._base and not self._has_additions:
             search = MemberSearch(0, self._model, self._base, embedding)
             self._first_precision = search.base_precision
             start = search.coordinates.convert_to_parameters(search.incumbent)
@@ -197,19 +228,28 @@ class VariantPlanner(ProcedurePlanner):
             ratio = (reached**2 - 1) / (self._first_precision**2 - 1)
             precision = math.sqrt(1 + (precision**2 - 1) * min(max(ratio, 1 / 2), 1))
         task = _continue_base(self._task, self._root.record, precision)
-        subspace = Subspace(0, np.eye(len(self._embedding)))
         rho_units = _MAX_BASE_FRACTION * first_units - MIN_BATCH_COST * self._base_units
         rho_units = max(rho_units, first_units / 3)
-        self._root, self._base = yield from session.run_fit(task, subspace, rho_units, False)
+        self._root, self._base = yield from session.run_fit(task, self._subspace, rho_units, False)
         self._base_units += first_units - session.remaining_units
 
     def _fit_variant(self, is_continued: bool) -> Procedure[FittedPoint]:
         session, task = self._session, self._task
-        if base := self._base:
+        base, min_cost = self._base, float(_forecast_difference_cost(task, session.context))
+        if base and self._has_additions:
+            fit_units = self._base_units if is_continued else min_cost / _TYPICAL_COST
+            variance = float(np.diag(base.noise_covariance).mean())
+            if task.precision:
+                variance = (
+                    (task.precision**2 - 1)
+                    * float(np.diag(base.sampling_covariance).mean())
+                    / (1 + 3 * _ADDED_VARIANCE)
+                )
+            base = yield from add_terms(session, base, self._union, variance, fit_units)
+        if base:
             search = MemberSearch(0, self._model, base, self._embedding)
             search.incumbent = search.coordinates.convert_to_point(session.incumbent)
             target_variance = choose_target_variance(base, task.precision, _ADDED_VARIANCE)
-            min_cost: float = _forecast_difference_cost(task, session.context)
             # Differences that cost more than an ordinary fit are no better than one.
             rho_units = min(session.remaining_units / 2, min_cost / _TYPICAL_COST)
             if is_continued:
@@ -220,7 +260,10 @@ class VariantPlanner(ProcedurePlanner):
             )
             if search.is_converged and not search.is_distant:
                 point = search.create_point(self._root, task.precision)
-                rho_units = min(session.remaining_units, MAX_RANKING_COST * min_cost)
+                rho_units = min(
+                    session.remaining_units,
+                    MAX_RANKING_COST * min(max(session.spent_units, min_cost), 4 * min_cost),
+                )
                 [estimate], _ = yield from rank_members(session, [point], rho_units)
                 return replace(point, estimate=estimate)
         subspace = Subspace(0, self._embedding)

@@ -33,6 +33,7 @@ from choiceledger.tasks.common.models import select_columns
 from choiceledger.tasks.common.norms import compute_norms
 from choiceledger.tasks.handlers import Rows
 from choiceledger.tasks.search.statistics import (
+    AdditionQuery,
     FitQuery,
     MoveQuery,
     RankingQuery,
@@ -46,6 +47,8 @@ from choiceledger.tasks.search.statistics import (
 # In whitened units. A one-sided difference has an error in proportion to its length, and a second
 # difference a rounding error in inverse proportion.
 _FIRST_DIFFERENCE_LENGTH, _SECOND_DIFFERENCE_LENGTH = 5e-4, 3e-3
+# Likewise, the step over which the scores' change gives a row of the Hessian.
+_ROW_STEP_LENGTH = 0.02
 # A simulated log-likelihood is too high by half its variance, which differs between unions.
 _DRAW_COUNT, _UNIONS_DRAW_COUNT = 16, 64
 # The gain of a short move alone is far below its noise.
@@ -74,8 +77,8 @@ class SearchVectorSource:
             if isinstance(query, RankingQuery):
                 return factorize_blocks(query.blocks, self._compute_contrasts(query, rows))
             with use_query_cache(query.cache):
-                values = query.compute_blocks(self._embed_likelihood(query.moves.subspace), rows)
-            return factorize_blocks(query.moves.blocks, values)
+                values = query.compute_blocks(self._embed_likelihood(query.subspace), rows)
+            return factorize_blocks(query.blocks, values)
 
     def _embed_likelihood(self, subspace: Subspace) -> "_EmbeddedLikelihood":
         return _EmbeddedLikelihood(self._likelihoods[subspace.union_index], subspace.embedding)
@@ -115,7 +118,7 @@ class _Iteration:
         move: FloatArray,
         incumbent: FloatArray,
         is_near: bool,
-        differences: ScoreDifferences | None,
+        differences: ScoreDifferences | AdditionQuery | None,
         ridges: FloatArray | None = None,
     ) -> None:
         """With ridges, the probes go both ways along those, and measure the curvature too."""
@@ -129,7 +132,7 @@ class _Iteration:
             probes = coordinates.convert_to_probes(points)
         self.has_hessian, self._score_weights = ridges is not None, np.linalg.pinv(offsets).T
         self._candidates = np.vstack([move, incumbent, probes])
-        self._draw_count = _DRAW_COUNT if differences else _LAST_MOVE_DRAW_COUNT
+        self.draw_count = _DRAW_COUNT if differences else _LAST_MOVE_DRAW_COUNT
         self._anchors = (0, int(not is_near)) + (0,) * len(probes)
 
     def evaluate_rows(
@@ -139,7 +142,7 @@ class _Iteration:
         values = likelihood.score_candidates(
             self._candidates,
             rows,
-            self._draw_count,
+            self.draw_count,
             self._anchors,
             needs_second_order=self.has_hessian,
         )
@@ -156,6 +159,7 @@ class _MoveEvaluator:
 
     def __init__(self, moves: MoveQuery) -> None:
         self.moves, differences = moves, moves.differences
+        self.blocks, self.subspace = moves.blocks, moves.subspace
         self.cache: QueryCache = {}
         probed_ridges: list[FloatArray | None] = [None] * len(moves.moves)
         if differences:
@@ -223,6 +227,37 @@ class _MoveEvaluator:
         return shortest
 
 
+class _AdditionEvaluator:
+    """A row of the Hessian is the change of the scores over a short step along its axis."""
+
+    def __init__(self, query: AdditionQuery) -> None:
+        self._query, self.blocks = query, query.blocks
+        self.subspace = Subspace(0, np.eye(len(query.point)))
+        self.cache: QueryCache = {}
+        names, points = {block.name for block in query.blocks}, [query.point]
+        if "hessian" in names:
+            points += [*query.point + _ROW_STEP_LENGTH * query.axes.T[-query.added_count :]]
+        centres = query.coordinates.convert_to_parameters(np.array(points))
+        self._iterations = [_Iteration(centre, centre, True, query) for centre in centres]
+        for iteration in self._iterations if "products" not in names else ():
+            iteration.draw_count = _LAST_MOVE_DRAW_COUNT
+
+    def compute_blocks(self, likelihood: _EmbeddedLikelihood, rows: Rows) -> dict[str, FloatArray]:
+        count, weights = (
+            self._query.added_count,
+            likelihood.weights[rows, None] / self._query.mean_weight,
+        )
+        scores, *others = (x.evaluate_rows(likelihood, rows, weights)[1] for x in self._iterations)
+        # A one-sided difference lacks half of its length times the curvature, whose mean is 1.
+        blocks = {
+            "scores": scores[:, -count:] + _FIRST_DIFFERENCE_LENGTH / 2,
+            "products": scores[:, -count:, None] * scores[:, None],
+        }
+        if others:
+            blocks["hessian"] = (scores[:, None] - np.stack(others, axis=1)) / _ROW_STEP_LENGTH
+        return blocks | {f"{name}_norm": compute_norms(values) for name, values in blocks.items()}
+
+
 def _complete_ridges(axes: FloatArray, embedding: FloatArray) -> FloatArray:
     """Return a member's `compute_ridges` along axes. Its unused rows span the other directions."""
     is_used = embedding.any(axis=0)
@@ -235,12 +270,16 @@ def _complete_ridges(axes: FloatArray, embedding: FloatArray) -> FloatArray:
 
 @functools.lru_cache(maxsize=2)
 @count_as_fixed_cost()
-def _prepare_query(plan: QueryPlan) -> tuple[Subspace, QueryPlan] | _MoveEvaluator | RankingQuery:
+def _prepare_query(
+    plan: QueryPlan,
+) -> tuple[Subspace, QueryPlan] | _MoveEvaluator | _AdditionEvaluator | RankingQuery:
     match query := decode_statistic(plan.statistic):
         case FitQuery():
             return query.subspace, restore_fit_plan(plan, query)
         case MoveQuery():
             return _MoveEvaluator(query)
+        case AdditionQuery():
+            return _AdditionEvaluator(query)
     return query
 
 

@@ -5,7 +5,7 @@ The ledger checks the purpose, institution and sample again, and keeps the popul
 
 from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
-from choiceledger.dictionary.models import select_constraints
+from choiceledger.dictionary.models import list_column_labels, select_constraints
 from choiceledger.dictionary.tasks import Task
 from choiceledger.estimation.budget.targets import format_epsilon
 from choiceledger.estimation.reuse import get_record_source, name_record
@@ -58,8 +58,10 @@ async def attach_record(
     if not reason:
         changed_count = call.service.state.jobs.count_changes_since(job, call.service.get_time_ms())
         is_recent = changed_count <= _MAX_JOINED_FRACTION * job.population.eligible_count
+        labels = list_column_labels(call.service.state.dictionary)
         if reused := await run_in_background(
-            lambda: _reuse_record(task, text, record, is_extension, is_recent), call.caller.name
+            lambda: _reuse_record(task, text, record, is_extension, is_recent, labels),
+            call.caller.name,
         ):
             _check_extension(reused, job_id, rho_units)
             return reused, get_parent_id(job)
@@ -86,7 +88,12 @@ def _check_extension(task: FitTask, job_id: str, rho_units: int) -> None:
 
 
 def _reuse_record(
-    task: FitTask, earlier_text: str, record: bytes, is_extension: bool, is_recent: bool
+    task: FitTask,
+    earlier_text: str,
+    record: bytes,
+    is_extension: bool,
+    is_recent: bool,
+    labels: dict[str, tuple[str, ...]],
 ) -> FitTask | None:
     """earlier_text is the model of the job that holds record, which another fit may have made."""
     model = parse_model(task.model_text)
@@ -95,7 +102,11 @@ def _reuse_record(
         return None
     if model == parse_model(get_record_source(record).model_text):
         return continue_task(task, record)
-    return create_variant_task(task, record, is_same_model) if is_same_model or is_recent else None
+    return (
+        create_variant_task(task, record, is_same_model, labels)
+        if is_same_model or is_recent
+        else None
+    )
 
 
 def _has_same_columns(call: Call, job: Job) -> bool:
