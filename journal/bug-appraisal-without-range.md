@@ -1,5 +1,7 @@
 # An appraisal's interval missed if a column had no range
 
+Superseded by `analysis-estimands.md`, whose tests are in `tests/tasks/test_caps.py`.
+
 Confirmed by an independent model tester. With 20 of 20,000 residents at 2,000 km in a column without a maximum, 20 of 20
 intervals of `distance.transit` missed, with a warning.
 

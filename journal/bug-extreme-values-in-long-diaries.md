@@ -1,5 +1,7 @@
 # A mean missed extreme values in long diaries
 
+Superseded by `analysis-estimands.md`, whose tests are in `tests/tasks/test_caps.py`.
+
 Confirmed by an independent model tester. Of 20,000 residents with 8 trips, 12 had 100 trips of 200 km instead. The true mean was
 4.9, and every interval at epsilon 1 ended near 4.1. With 60 such residents the truth was 10.6, and intervals ended near 4.8.
 

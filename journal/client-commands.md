@@ -135,3 +135,30 @@ One check on `town` at epsilon 1: with `income > 0`, which kept about 9,300 of 1
 standard errors 1.67 times those of the whole cohort. They were 1.8 to 2.2 times, and 2.9 and 3.2 for the two parameters
 that the filter makes nearly collinear. The forecast is therefore called a best case. A filter that keeps some trips of
 everyone loses information too, which no public count shows.
+
+## Fewer draws in forecasts
+
+On `town` with 2,000 residents and two cores, the worst gaps were the analyses of a fit, which spent their time in simulation.
+The draws exceeded what any result's noise can show, so they were cut to a quarter.
+
+| Change | Effect | Cost |
+|---|---|---|
+| Draws for the cohort, 2^18 to 2^16, and trips for the gradients, 2^17 to 2^15 | One scenario, in one process: 2.98 to 0.97 s | Simulation error of a share: 4.7e-5 to 6.8e-5, and 1.6e-4 to 3.3e-4 with one trip a resident. Relative error of a standard error: 0.6% to 0.8%, and 1.1% to 1.7% |
+| `predict --on` evaluates a table as one diary, with 2^20 draws in all | In Python: 5.9 to 1.0 s | |
+| A quantile's sums read each trip once | 600,000 trips: 0.85 to 0.5 s a query | |
+| The command line does not import `httpx._main` | 77 ms of each command | |
+
+Smaller chunks gave no gain. Nor did a sparse product or one `bincount` a row in `add_values` (1.35 and 1.10 ms, against 1.07).
+
+Cells are median seconds on the command line, from `benchmarks.cluster.command_times`, at load averages of 34 before and 42 after.
+
+| Command | Before | After |
+|---|---|---|
+| `validate` | 4.41 | 2.04 |
+| `calibrate` | 3.53 | 1.91 |
+| `elasticities` | 9.76 | 3.34 |
+| `predict` | 6.86 | 2.65 |
+| `predict` with an appraisal | 11.31 | 4.91 |
+| `predict --on` | 8.77 | 2.01 |
+| `predict --on --output` | 8.69 | 4.96 |
+| `pooled`, unchanged | 5.77 | 6.23 |
