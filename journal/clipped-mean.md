@@ -105,7 +105,7 @@ A synthetic survey of the same shape (`test_extreme_groups.py`) covered in 45% t
 (with 160, `canada`'s bus constant covers in 66%). There were four causes.
 
 1. **The estimand jumped.** With the cap at one rank, the estimate moves by 3 to 8 standard errors when a group's size passes k, and a count's noise is about k / 2. No method can cover that without spanning the jump.
-   The cap is now the geometric mean of the norms from rank k / 2 to 3 k / 2, and k is 100.
+   The cap is now a mean of the norms from rank k / 2 to 3 k / 2, and k is 100.
 2. **The fit had not arrived.** With 200,000 residents, the exact root of the fit's own weighted equation was 0.5 standard errors from the target, but the estimates were 5.5 away, and the rounds crept: -13, -11, -9, -8, -7.
    The damping took the curvature of a marginal layer's residents for half of their outer product, up to 2.8 times the Hessian. Measured on 11 specifications, the Hessian lacks 0 to 0.1 of itself along that direction.
    Without any damping, 95.6% of the fits of seven hard specifications converged instead of 98%. So it remains for layers under twice their noise, not four times, and all of the gradient that it withholds counts as an error.
@@ -129,3 +129,46 @@ The options, replayed on the releases of 2,000 fits (11 specifications at four s
 
 Also tried: an estimand in which the influence falls beyond the cap, as it does in the radial code. It suits Swissmetro, but capping a rare mode's choosers feeds back into their norms, and `canada`'s bus constant covered in 62%.
 Unbiased weights without any bias bound had a width of 2.3 to 2.8, but covered Swissmetro's time in 50%, because the code cannot tell where between two knots a group lies.
+
+**The geometric mean was not enough.** On other seeds, the synthetic survey still covered in 60%: its 54 distant residents hold 40% of those ranks, drag the cap far up, and stay hidden.
+A power mean with a negative exponent bounds what they can add. The two synthetic coefficients cover in 60% and 62% with the exponent 0, in 69% and 81% with -1, and in 83% and 90% with -3.
+I expected a detected group of 1.1 k to 1.5 k residents to fail instead, since the estimand caps it and the fit does not. It covered in 92% or more, because such an interval is wide.
+With -3, a threshold of 1.5 covers as well as 1 did (a deficit of 32 against 30), and its median width is 3.46 instead of 3.69.
+The threshold stays 1, because with 1.5 a constant of long diaries had 0.965 of its sampling error over eight seeds. In three of them the outer products miss a quarter of the variance, in a layer that they do not detect.
+The norms measure that matrix's trace, so raising it to their value should allow 1.5. That has not been tried.
+
+## Where the gap to the limit lies
+
+With 20,000 residents at epsilon 1, by specification. The oracle clips 80 residents with 70% of the budget. Factors are on the standard error.
+
+| Part | `london_logit` | `mtc_small` | `canada_rich` | `swissmetro_rich` | Could it be removed? |
+|---|---|---|---|---|---|
+| The oracle's noise | 1.6 | 1.4 | 1.3 | 1.6 | |
+| The scores' fraction of the budget | 57% | 42% | 48% | 58% | The search takes 8% to 22%, Hessians 12% to 22%, norms 8%, and the separation test up to 17% |
+| Pooling rounds with different points and bases | 1.11 | 1.20 | 1.07 | 1.08 | Rising round weights gained 2% in error and 3% in width, within the noise of 216 fits |
+| The fit's noise, after its weights shrink the outer layers | 1.4 | 1.9 | 2.0 | 1.6 | |
+| The bias bound | 1.8 | 2.4 | 3.5 | 2.2 | The largest part. See below |
+| The width with the exact Hessian, over the actual one | 1.02 | 0.94 | 0.68 | 0.94 | It changes no error: 2.73 against 2.74 |
+
+So the width is the price of the rule that *every* coefficient covers. Each way to narrow the bias bound lies on about the same frontier:
+
+| With the exponent -3 | Median width | Deficit | The worst coefficient |
+|---|---|---|---|
+| **As chosen** | 3.69 | 30 | 81% |
+| A threshold of 1.5 | 3.46 | 32 | 79% |
+| No measured bias beyond that of a light tail | 3.25 | 70 | 71% |
+| A threshold of 1.5, and the larger of the bound and the measured bias, not both | 3.42 | 37 | 79% |
+| That, with the knots' biases in quadrature | 3.07 | 79 | 73% |
+| A cap aimed at 70 residents; at 100 (half of the squared bias, threshold 1) | 3.33; 3.06 | 43; 90 | 79%; 73% |
+
+What remains near 80% errs to the other side. Where the fit keeps an axis short, as for `canada`'s 74 bus riders, it caps nobody along it and ends near the plain optimum, while the estimand caps them.
+An allowance for the distance to a lower cap changed nothing, since the fit's own norms do not show those residents as extreme.
+
+- **`canada_rich` is badly whitened.** Its scores have a variance of 6 to 13 along one axis, whose curvature lies in the Hessian's third and fourth layers: 4 standard deviations along that direction, but insignificant over all.
+  Testing each layer along the preceding layers' leading eigenvector, and shortening axes in full, took its width from 8.9 to 8.2 and its convergence from 49 to 51 of 54. That was too little to keep.
+- **`metro`'s bias bound is no longer its bottleneck.** With separate bounds for the variances, its fits are 1.12 from the pooled one at a width of 1.51, which is noise alone. Treating a layer of pure noise as incoherent took the capacity from 97 to 105 (18 fits on exact scores).
+  Applied to every insignificant layer, that rule lowered a group of outliers' coverage to 84%, so it holds only at the end of a light tail.
+  Letting the weights shrink the second layer, with the Jacobian's correction, gave 91: that layer is 17 standard deviations long even without the variances.
+- **Not built: a smaller sensitivity.** Replacing a diary costs the *diameter* of the set of vectors, and the ball is a loose bound on it. Code words have no negative inner products, so (u, 1) ⊗ c(r) has the same diameter as u ⊗ c(r):
+  the norms could have the scores' precision, three times their present one, for nothing. The outer products do not change with a score's sign, so up to half of the scores' budget is free for them too.
+  That would return 12% of the budget and locate the cap, on which the bias bound depends. It needs a new argument for the quantized vectors, which nodes now clip to a ball.

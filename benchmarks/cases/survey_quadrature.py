@@ -167,7 +167,9 @@ class Likelihood:
             for _ in range(10):
                 moved = scores - residual - hessians @ step
                 norms = np.sqrt(np.vecdot(moved @ inverse, moved))
-                cap = np.exp(np.log(np.quantile(norms, quantiles, method="inverted_cdf")).mean())
+                cap = np.mean(np.quantile(norms, quantiles, method="inverted_cdf") ** -3) ** (
+                    -1 / 3
+                )
                 weights = cap / np.maximum(norms, cap)
                 step += np.linalg.solve(np.tensordot(weights, hessians, 1), weights @ moved) / 2
             shift += step

@@ -5,7 +5,6 @@ import pandas as pd
 import pytest
 from click.testing import CliRunner
 from scipy.special import expit
-from scipy.stats import gmean
 
 from choiceledger.cli.research.pooled import pooled_command
 from choiceledger.estimation.inference.estimand import count_capped_residents
@@ -49,7 +48,7 @@ def test_estimate_solves_the_capped_score_equation(is_weighted):
     scores = trip_scores.reshape(RESIDENT_COUNT, -1, 2).sum(axis=1)
     information = attributes.T * weights * probabilities * (1 - probabilities) @ attributes
     norms = np.sqrt(np.vecdot(scores @ np.linalg.inv(information), scores))
-    factors = np.minimum(1, gmean(np.sort(norms)[-12:-4]) / norms)
+    factors = np.minimum(1, np.mean(np.sort(norms)[-12:-4] ** -3) ** (-1 / 3) / norms)
     np.testing.assert_allclose(factors @ scores, 0, atol=0.01)
     assert abs(scores.sum(axis=0)[1]) > 100
 

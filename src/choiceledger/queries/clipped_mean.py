@@ -26,6 +26,10 @@ _NEXT_LAYER_LEVEL, _FAR_LAYER_LEVEL = 1e-3, 1e-4
 _JOINT_LEVEL = 5e-4
 # The chance that noise passes for a difference from the uncapped mean.
 _EXCESS_LEVEL = 1e-3
+# The chance that noise passes for the length of a layer that only the norms have detected.
+_COHERENCE_LEVEL = 0.01
+# A tail whose mass falls by more from one knot to twice that knot has a finite fourth moment.
+_LIGHT_TAIL_DECAY = 2**4
 # The default share of the residents beyond the cap, in standard deviations of a layer's noise.
 _CAPPED_NOISE_RATIO = 1 / 2
 # The exponents of a hidden tail, from one without a mean to an abrupt end.
@@ -278,6 +282,21 @@ def _measure_lengths(layers: FloatArray, noise: float) -> FloatArray:
     return lengths
 
 
+def _measure_coherences(layers: FloatArray, noise: float, masses: FloatArray) -> FloatArray:
+    """Return each layer's length over its mass.
+
+    Noise alone gives a layer of many values a length of several standard deviations. So at the end
+    of a light tail, an insignificant layer is at most as coherent as the preceding one predicts.
+    """
+    coherences = (_measure_lengths(layers, noise) + noise) / masses
+    threshold = noise**2 * scipy.special.chdtri(layers.shape[1], _COHERENCE_LEVEL)
+    decay = masses[-2:][0] / masses[-1]
+    if decay > _LIGHT_TAIL_DECAY and layers[-1] @ layers[-1] < threshold:
+        limit = max(coherences[-2] * math.sqrt(decay), noise / masses[-1])
+        coherences[-1] = min(coherences[-1], limit)
+    return coherences
+
+
 def _measure_tail(
     layers: FloatArray, noise: float, norms: tuple[FloatArray, float] | None, code: RadialCode
 ) -> _Tail:
@@ -287,7 +306,7 @@ def _measure_tail(
     decays = (code.knots[start:] / code.knots[start - 1]) ** -_TAIL_INDICES[:, None]
     masses = np.hstack([np.tile(detected, (len(decays), 1)), detected[-1] * decays])
     # The fewer the residents, the less they cancel: a sum falls as the root of their number.
-    coherences = (_measure_lengths(layers[:start], noise) + noise) / detected.clip(noise)
+    coherences = _measure_coherences(layers[:start], noise, detected.clip(noise))
     coherences = np.hstack(
         [np.tile(coherences, (len(decays), 1)), coherences[-1] * decays.clip(1e-100) ** -0.5]
     ).clip(max=1)

@@ -2,8 +2,9 @@
 
 It solves sum_i min(1, c / r_i) s_i = 0. Here s_i is resident i's weighted score, and r_i is its
 norm sqrt(s_i' H^-1 s_i) under the negative Hessian H of all residents. With k = capped_fraction
-times their number, the cap c is the geometric mean of the r_i from rank k / 2 to rank 3 k / 2. The
-norm at a single rank would jump when a group's size passes k, and no private count is that precise
+times their number, the cap c is the power mean, with exponent -3, of the r_i from rank k / 2 to
+rank 3 k / 2. The norm at a single rank would jump when a group's size passes k, and no private
+count is that precise. The exponent keeps a distant group that noise can hide from raising c
 (journal/clipped-mean.md). All are taken at the solution. Replicating every resident equally often
 changes neither c nor the estimate, so a survey stands for a resampled population.
 """
@@ -12,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from choiceledger.estimation.pooled.derivatives import Derivatives
@@ -95,7 +97,9 @@ def _compute_cap(norms: Array, capped_count: float) -> float:
     weights = np.diff(np.arange(len(norms) + 1).clip(capped_count / 2, 3 * capped_count / 2))
     if not weights[1:].any():
         return float(norms.max())
-    return float(np.prod(np.sort(norms)[::-1] ** (weights / weights.sum())))
+    return float(
+        scipy.stats.pmean(np.sort(norms)[::-1][weights > 0], -3, weights=weights[weights > 0])
+    )
 
 
 def _apply_factors(
