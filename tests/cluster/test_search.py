@@ -128,7 +128,8 @@ def test_member_is_extended_from_the_sums_of_its_base(cluster):
     )
     variant = client.fit(text, start_from=extended, purpose=PURPOSE, precision=1.5, **cap)
     assert variant.converged and variant.job.rho_spent < extended.job.rho_spent
-    cluster.run_json("audit", "verify", cluster.export_ledger())
+    report = cluster.run_json("audit", "verify", cluster.export_ledger())
+    assert report["member_decision_count"] >= 4 and report["member_deviation_counts"] == {}
 
 
 def test_search_and_a_later_variant_spend_what_their_precision_needs(cluster):

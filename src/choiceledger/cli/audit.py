@@ -63,12 +63,21 @@ def verify_command(
     """Check FILE's hashes and signatures, and recompute every cohort, charge and step."""
     import msgspec
 
+    from choiceledger.cli.member_audit import MemberAudits
     from choiceledger.ledger.audit.verifier import verify_export
 
     expected_hash = _get_expected_genesis_hash(genesis_hash, config_path)
     with file.open("rb") as export, show_progress("Verifying") as report_progress:
-        report = verify_export(export, expected_hash, report_progress)
-    print_result({"verified": True, **msgspec.to_builtins(report)}, _format_report(report), as_json)
+        members = MemberAudits()
+        report = verify_export(export, expected_hash, report_progress, members.check_entry)
+    document = {"verified": True, **msgspec.to_builtins(report)}
+    document["member_decision_count"] = members.decision_count
+    document["member_deviation_counts"] = dict(members.deviation_counts)
+    warnings = [
+        f"warning job {job_id}: no accepted move explains {count:,} of its members' points"
+        for job_id, count in members.deviation_counts.items()
+    ]
+    print_result(document, "\n".join([_format_report(report), *warnings]), as_json)
 
 
 @audit_command.command("queries")

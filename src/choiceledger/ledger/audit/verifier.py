@@ -172,14 +172,18 @@ def verify_export(
     file: BinaryIO,
     expected_genesis_hash: bytes | None = None,
     report_progress: ProgressCallback | None = None,
+    check_entry: Callable[[LedgerState, entries.Entry], None] = lambda *_: None,
 ) -> AuditReport:
     """Replay an export, or raise AuditError.
 
-    Without expected_genesis_hash, a consistent ledger of any consortium passes.
+    Without expected_genesis_hash, a consistent ledger of any consortium passes. check_entry sees
+    each entry just after it has taken effect.
     """
     replay = Replay(file, expected_genesis_hash, keeps_participations=False)
-    counts = Counter(type(entry).__name__ for entry in replay.apply_entries(report_progress))
-    state = replay.state
+    state, counts = replay.state, Counter[str]()
+    for entry in replay.apply_entries(report_progress):
+        counts[type(entry).__name__] += 1
+        check_entry(state, entry)
     summaries, checked_step_count = [], 0
     for job in map(state.jobs.get_job, state.jobs.summaries):
         summaries.append(_summarize_job(job))

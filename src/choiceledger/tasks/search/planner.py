@@ -86,7 +86,8 @@ def _list_groups(task: SearchTask) -> list[_Group]:
     groups, members = [], task.list_members()
     for union_index, union in enumerate(task.unions):
         indices = [index for index, x in enumerate(members) if x.union_index == union_index]
-        if len(indices) > 1 and not parse_model(union.model_text).nonlinear_names:
+        model = parse_model(union.model_text)
+        if len(indices) > 1 and not (model.nonlinear_names or model.mixing == "discrete"):
             groups.append(_Group(union, union_index, indices))
         else:
             tasks = (task.create_member_task(members[index]) for index in indices)

@@ -172,12 +172,12 @@ class SearchSession:
             )
             return releases, result, [bool(result.accepted_index)]
         releases, result = yield from self.run_query(query, temperature=temperature)
-        sums, is_accepted = self._get_sums(result), []
-        for word_index, member_index in enumerate(query.member_indices):
-            plan = msgspec.structs.replace(result.plan, moves=(Move(1, word_index, 1.0),))
-            step = self.step_count * MAX_VARIANT_COUNT + member_index
-            is_accepted.append(bool(decide_step(plan, sums, self.context.seed, step)))
-        return releases, result, is_accepted
+        sums, seed = self._get_sums(result), self.context.seed
+        return (
+            releases,
+            result,
+            decide_member_moves(result.plan, query.member_indices, sums, seed, self.step_count),
+        )
 
     def _run_plan(
         self, plan: QueryPlan, independent_plans: Sequence[QueryPlan] = ()
@@ -220,6 +220,23 @@ class SearchSession:
         incumbent = self.incumbent.astype("<f4").tobytes()
         candidates = incumbent + plan.candidates[len(incumbent) :]
         return msgspec.structs.replace(plan, candidates=candidates)
+
+
+def decide_member_moves(
+    plan: QueryPlan, member_indices: Sequence[int], sums: Sequence[int], seed: int, step: int
+) -> list[bool]:
+    """The first words of sums are the members' gains."""
+    return [
+        bool(
+            decide_step(
+                msgspec.structs.replace(plan, moves=(Move(1, word_index, 1.0),)),
+                sums,
+                seed,
+                step * MAX_VARIANT_COUNT + member_index,
+            )
+        )
+        for word_index, member_index in enumerate(member_indices)
+    ]
 
 
 def _is_same_query(recorded: object, expected: object) -> bool:

@@ -69,7 +69,7 @@ def create_variant_task(
     has_same_trips |= not has_omitted_trips(source.estimate)
     if not (is_extension or (has_same_trips and _is_precise(source.estimate, task.precision))):
         return None
-    if task.proposer != "surrogate" or task.iteration_count:
+    if task.proposer != "surrogate" or task.iteration_count or model.mixing == "discrete":
         return None
     text: str | None = source.model_text
     if find_embedding(base_model, model) is None:

@@ -20,6 +20,7 @@ from choiceledger.estimation.measurement.resident_statistics import (
     FitVectorSource,
     ResidentStatistics,
 )
+from choiceledger.estimation.search.classes import ClassStatistics
 from choiceledger.likelihood import create_likelihood
 from choiceledger.likelihood.interface import LogLikelihoods, ResidentLikelihood
 from choiceledger.model.data.design import build_design
@@ -62,6 +63,7 @@ class SearchVectorSource:
         if len(unions) > 1:
             diaries = _remove_unshared_trips(unions, diaries)
         self._likelihoods = [create_likelihood(model, diaries, generator) for model in unions]
+        self._has_classes = [model.mixing == "discrete" for model in unions]
 
     def compute_vectors(self, plan: QueryPlan, rows: Rows) -> ResidentVectors:
         if len(rows) == 0:
@@ -70,7 +72,11 @@ class SearchVectorSource:
         if isinstance(query, tuple):
             subspace, fit_plan = query
             likelihood: Any = self._embed_likelihood(subspace)
-            return FitVectorSource(likelihood, ResidentStatistics).compute_vectors(fit_plan, rows)
+            source = FitVectorSource(likelihood, ResidentStatistics)
+            if self._has_classes[subspace.union_index]:
+                # Such a model has no restrictions, so it is its own union.
+                source = FitVectorSource(self._likelihoods[subspace.union_index], ClassStatistics)
+            return source.compute_vectors(fit_plan, rows)
         # factorize_blocks replaces non-finite values with zeros. A warning would disclose them.
         # The discarded transaction makes all calls use the same draws, so that their errors cancel.
         with np.errstate(all="ignore"), Transaction().collect_updates():
