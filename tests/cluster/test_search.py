@@ -111,23 +111,15 @@ def test_waiting_for_a_member_waits_for_its_search(cluster):
     assert (job.job_id, job.kind, job.state) == ("pending.2", "fit", "finished")
 
 
-def test_member_is_extended_from_the_sums_of_its_base(cluster):
-    client, cap = cluster.client, {"epsilon": 2000.0}
-    search = client.search(CATALOG_TEXT, purpose=PURPOSE, precision=2.0, **cap)
+def test_member_serves_as_a_base_for_variants_but_is_not_extended(cluster):
+    client, options = cluster.client, {"purpose": PURPOSE, "epsilon": 2000.0}
+    search = client.search(CATALOG_TEXT, precision=1.5, **options)
     member = search.get_fit("model1-1")
-    with pytest.raises(ApiError, match="continuing it needs an epsilon of at least"):
-        client.extend(member, epsilon=0.5)
-    extended = client.extend(member, precision=1.2, **cap)
-    assert extended.converged and extended.statistics["precision"].value < 1.32
-    assert extended.statistics["reused_rho"].value > search.job.rho_spent / 3
-    for name, value in extended.estimates.items():
-        assert value == pytest.approx(TRUE_VALUES[name], abs=4 * extended.standard_errors[name])
-    # The extension holds the base's sums now, so another member is only a difference from them.
-    text = MODEL_TEXT.replace("time_drive", "time_drive ** 2").replace(
-        "time_transit", "time_transit ** 2"
-    )
-    variant = client.fit(text, start_from=extended, purpose=PURPOSE, precision=1.5, **cap)
-    assert variant.converged and variant.job.rho_spent < extended.job.rho_spent
+    with pytest.raises(ApiError, match="fitted from the sums of another model"):
+        client.extend(member, precision=1.2, **options)
+    text = MODEL_TEXT.replace("b_cost = {}", "b_cost = { fixed = 0 }")
+    variant = client.fit(text, start_from=member, precision=1.6, **options)
+    assert variant.converged and variant.statistics["reused_rho"].value > 0
     report = cluster.run_json("audit", "verify", cluster.export_ledger())
     assert report["member_decision_count"] >= 4 and report["member_deviation_counts"] == {}
 

@@ -38,7 +38,7 @@ def test_latent_class_members_are_fitted_and_ranked_beside_a_logit():
     files = {"classes": family.model_text, "same": family.model_text, "plain": plain}
     results = search_and_compare(files, family.generate_diaries([8] * 4000))
     assert results[2].rank.rank == 3
-    assert all("class_share.a" in result.estimate.statistics for result in results[:2])
+    assert all(result.estimate.tables[-1].title == "Class shares" for result in results[:2])
 
 
 def test_cross_nested_restriction_is_fitted_from_its_base():

@@ -94,7 +94,7 @@ def test_far_more_precise_base_does_not_raise_the_cost():
 
 
 @pytest.mark.parametrize("precision", [1.3, None])
-def test_extended_member_is_narrower_and_reaches_its_precision(precision):
+def test_variant_that_continues_its_base_reaches_a_higher_precision(precision):
     trips, ratios = generate_trips(), []
     catalog, diaries = create_catalog(trips), convert_to_diaries(trips)
     task = SearchTask({"a": catalog.format_text()}, precision=2.0).resolve(None)

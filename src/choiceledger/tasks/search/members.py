@@ -45,7 +45,7 @@ _MAX_HIDDEN_SHARE = 0.04
 PRECISION_TOLERANCE = 1.1
 _IMPRECISE = (
     "precision {:g} not reached: the standard errors are {:.2g} times the non-private ones "
-    "(continue with `job extend`, or fit this model on its own)"
+    "(raise the cap with --epsilon, or fit this model on its own)"
 )
 _TOO_DISTANT = "not converged: {} (this model is far from its base; fit it on its own)"
 _APPROXIMATE = (

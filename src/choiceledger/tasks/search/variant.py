@@ -59,7 +59,7 @@ def create_variant_task(
 ) -> FitTask | None:
     """Return task as a variant of the fit that made record, if it can be one.
 
-    That fit must be precise enough, unless task extends a job that was already its variant. One
+    That fit must be precise enough, unless task completes a job that was already its variant. One
     that left trips out may have needed columns that the variant does not, and an added term must
     leave no trip out. labels are as in `group_models`.
     """
@@ -93,11 +93,6 @@ def forecast_variant_cost(task: FitTask, context: JobContext) -> int:
         base_task = _continue_base(task, task.base_record, _choose_base_precision(task.precision))
         units += forecast_cost(base_task, context)
     return min(units, MAX_JOB_RHO_UNITS)
-
-
-def compute_least_extension(record: bytes) -> int:
-    """Return the rho units below which new differences could cost more than the base gains."""
-    return _count_units(record)
 
 
 def _count_units(data: bytes) -> int:

@@ -7,7 +7,6 @@ from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.dictionary.models import list_column_labels, select_constraints
 from choiceledger.dictionary.tasks import Task
-from choiceledger.estimation.budget.targets import format_epsilon
 from choiceledger.estimation.reuse import get_record_source, name_record
 from choiceledger.estimation.task import FitTask
 from choiceledger.ledger.jobs.quotas import get_key
@@ -22,7 +21,7 @@ from choiceledger.operator.http.documents.job_requests import get_readable_job
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call
 from choiceledger.tasks.search.continuation import continue_task
-from choiceledger.tasks.search.variant import compute_least_extension, create_variant_task
+from choiceledger.tasks.search.variant import create_variant_task
 
 # A fit that only starts from another asks everyone, if more than this share has joined since.
 _MAX_JOINED_FRACTION = 0.01
@@ -35,7 +34,6 @@ async def attach_record(
     request: tasks.TaskRequest,
     task: Task,
     use: DataUse,
-    rho_units: int,
 ) -> tuple[Task, str]:
     """Return task with the earlier fit's record and that job's identifier, if it may be reused.
 
@@ -59,13 +57,13 @@ async def attach_record(
         changed_count = call.service.state.jobs.count_changes_since(job, call.service.get_time_ms())
         is_recent = changed_count <= _MAX_JOINED_FRACTION * job.population.eligible_count
         labels = list_column_labels(call.service.state.dictionary)
-        if reused := await run_in_background(
-            lambda: _reuse_record(task, text, record, is_extension, is_recent, labels),
-            call.caller.name,
-        ):
-            _check_extension(reused, job_id, rho_units)
+        reused = await run_in_background(
+            lambda: _reuse_record(task, job, record, is_recent, labels), call.caller.name
+        )
+        is_fitted = job.estimate.progress == 1 and any(job.estimate.standard_errors)
+        if reused and not (is_extension and reused.base_model_text and is_fitted):
             return reused, get_parent_id(job)
-        reason = "the data dictionary has changed its columns"
+        reason = "it was fitted from the sums of another model"
     if is_extension:
         raise HttpError(
             HttpErrorCode.BAD_REQUEST,
@@ -75,38 +73,22 @@ async def attach_record(
     return task, ""
 
 
-def _check_extension(task: FitTask, job_id: str, rho_units: int) -> None:
-    """A variant measures its differences again, so too small an epsilon would widen it."""
-    if task.base_model_text and not task.precision:
-        least_units = compute_least_extension(task.base_record)
-        if rho_units < least_units:
-            raise HttpError(
-                HttpErrorCode.BAD_REQUEST,
-                f"job {job_id!r} was fitted from the sums of another model, so continuing it needs "
-                f"an epsilon of at least {format_epsilon(1.2 * least_units)}, or a precision",
-            )
-
-
 def _reuse_record(
-    task: FitTask,
-    earlier_text: str,
-    record: bytes,
-    is_extension: bool,
-    is_recent: bool,
-    labels: dict[str, tuple[str, ...]],
+    task: FitTask, job: Job, record: bytes, is_recent: bool, labels: dict[str, tuple[str, ...]]
 ) -> FitTask | None:
-    """earlier_text is the model of the job that holds record, which another fit may have made."""
+    """job holds record, which the fit of another model may have made.
+
+    A variant's own differences are not stored. Measuring them again could widen its intervals, so
+    its base is continued only for a variant that has none yet (journal/reuse.md).
+    """
+    assert job.estimate
     model = parse_model(task.model_text)
-    is_same_model = model == parse_model(earlier_text)
-    if is_extension and not is_same_model:
-        return None
     if model == parse_model(get_record_source(record).model_text):
         return continue_task(task, record)
-    return (
-        create_variant_task(task, record, is_same_model, labels)
-        if is_same_model or is_recent
-        else None
-    )
+    is_unfitted = job.estimate.progress < 1 or not any(job.estimate.standard_errors)
+    if is_unfitted and model == parse_model(get_model_text(job)):
+        return create_variant_task(task, record, True, labels)
+    return create_variant_task(task, record, False, labels) if is_recent else None
 
 
 def _has_same_columns(call: Call, job: Job) -> bool:

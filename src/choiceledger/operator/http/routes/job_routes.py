@@ -90,7 +90,7 @@ async def plan_job(call: Call) -> api.Plan:
         call, set_precision(create_task(call, request.task), budget)
     )
     use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
-    task, base_job_id = await attach_record(call, request.task, task, use, budget.rho_units)
+    task, base_job_id = await attach_record(call, request.task, task, use)
     instalment = await forecast_instalment(call, task, use, budget, base_job_id)
     cohort = call.service.forecast_cohort(use, min(instalment, budget.rho_units), base_job_id)
     rho_units, warnings = instalment, [] if constraints else [job_documents.NO_DICTIONARY_WARNING]
@@ -174,7 +174,7 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
     task = create_task(call, request.task, await parse_texts(call, request.task))
     task, description, constraints = await check_task(call, set_precision(task, budget))
     use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
-    task, base_job_id = await attach_record(call, request.task, task, use, budget.rho_units)
+    task, base_job_id = await attach_record(call, request.task, task, use)
     if isinstance(task, FitTask) and task.base_model_text:  # Nodes read the base's columns too.
         task, description, constraints = await check_task(call, task)
     instalment = await forecast_instalment(call, task, use, budget, base_job_id)
