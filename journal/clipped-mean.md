@@ -137,6 +137,9 @@ With -3, a threshold of 1.5 covers as well as 1 did (a deficit of 32 against 30)
 The threshold stays 1, because with 1.5 a constant of long diaries had 0.965 of its sampling error over eight seeds. In three of them the outer products miss a quarter of the variance, in a layer that they do not detect.
 The norms measure that matrix's trace, so raising it to their value should allow 1.5. That has not been tried.
 
+**The reference is now the exactly winsorized mean**, at the cap, or √2 times it in a heavy tail. The estimand counts a hidden distant resident for the cap, and the radial code for far less, which a plain sum of layers does not show.
+Exact weights do, along one parameter. That took the worst synthetic coefficient from 83% to 90%, and narrowed the surveys' intervals by 2%.
+
 ## Where the gap to the limit lies
 
 With 20,000 residents at epsilon 1, by specification. The oracle clips 80 residents with 70% of the budget. Factors are on the standard error.
@@ -154,7 +157,8 @@ So the width is the price of the rule that *every* coefficient covers. Each way 
 
 | With the exponent -3 | Median width | Deficit | The worst coefficient |
 |---|---|---|---|
-| **As chosen** | 3.69 | 30 | 81% |
+| **As chosen** | 3.62 | 19 | 81% |
+| The plain sum as the reference, as in all the rows below | 3.69 | 30 | 81% |
 | A threshold of 1.5 | 3.46 | 32 | 79% |
 | No measured bias beyond that of a light tail | 3.25 | 70 | 71% |
 | A threshold of 1.5, and the larger of the bound and the measured bias, not both | 3.42 | 37 | 79% |

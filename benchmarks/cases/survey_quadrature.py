@@ -8,6 +8,7 @@ from benchmarks.cases.survey_corpus import Survey
 
 GRID_POINT_COUNTS = {0: 1, 1: 561, 2: 101, 3: 41}
 GRID_RADIUS = 7.0  # Some respondents' posteriors lie beyond 5 standard deviations.
+MAX_REPEATED_WORK = 10**8  # Grid points times trips.
 SUFFIXES = {"normal": (".mean", ".sd"), "negative_lognormal": (".mu", ".sigma")}
 
 
@@ -155,9 +156,11 @@ class Likelihood:
     def compute_capped_shift(self, capped_fraction: float) -> np.ndarray:
         """Return the capped optimum, as docs/estimation.md defines it, minus the plain one.
 
-        Each quadrature is followed by reweighted steps on its linearized scores.
+        Each quadrature is followed by reweighted steps on its linearized scores. London's mixed
+        logits take minutes for one, and capping moves them little, so they get only one.
         """
         quantiles = 1 - capped_fraction * (1 / 2 + (np.arange(1000) + 1 / 2) / 1000)
+        is_slow = len(self._mixing[2]) * len(self.trips) > MAX_REPEATED_WORK
         shift, residual = np.zeros(len(self.optimum)), None
         for _ in range(100):
             _, scores, hessians = self.compute_derivatives(self.optimum + shift)
@@ -173,7 +176,7 @@ class Likelihood:
                 weights = cap / np.maximum(norms, cap)
                 step += np.linalg.solve(np.tensordot(weights, hessians, 1), weights @ moved) / 2
             shift += step
-            if np.abs(step / self.unit_errors).max() < 5e-5:
+            if is_slow or np.abs(step / self.unit_errors).max() < 5e-5:
                 return shift
         raise RuntimeError(f"the optimum with {capped_fraction=} did not converge in 100 steps")
 

@@ -73,9 +73,9 @@ def test_bias_along_a_given_direction_shows_a_group_that_no_layer_does():
     vectors = draw_vectors("lognormal", 30)
     vectors[:60] = 16 * np.eye(30)[5]
     estimates = estimate_means(vectors, capped_share=40 / RESIDENT_COUNT, min_cap=2)
-    # In this heavy tail, the shrinkage then exceeds 2 standard deviations of its noise.
+    # In this heavy tail, noise alone exceeds that multiple of the threshold 6% of the time.
     is_biased = np.array(
-        [x.measure_biases(np.eye(30)) > 3**0.5 * x.shrinkage_threshold[1] for x in estimates]
+        [x.measure_biases(np.eye(30)) > 1.6 * x.shrinkage_threshold[1] for x in estimates]
     )
     assert is_biased[:, 5].mean() > 0.3 and is_biased[:, 6:].mean() < 0.07
 

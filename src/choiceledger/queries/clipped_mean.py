@@ -55,7 +55,7 @@ class ClippedMean:
         direction: the unit vector of the outermost detected layer.
         directional_noise: the noise's standard deviation along direction, and across it.
         directional_bias: likewise the bias bound.
-        shrinkage: the plain sum of the layers up to the highest likely cap, minus values.
+        shrinkage: the exactly winsorized mean, at the highest likely cap, minus values.
         shrinkage_threshold: along direction and across it, the shrinkage that counts as noise: 2
             standard deviations in a light tail, and 1 in a heavy one.
         capped_share: the measured share of the residents whose norm exceeds cap.
@@ -171,8 +171,7 @@ def estimate_clipped_mean(
     targets, cap, capped_share = _locate_cap(tail, code.knots, capped_share, noise, min_count)
     if is_exact:
         cap = float(code.knots[_count_layers(code, cap) - 1])
-        exact_weights = np.linalg.solve(code.code_words, code.knots.clip(max=cap))
-        pairs = [(exact_weights, 0.0)] * 2
+        pairs = [(_compute_exact_weights(code, cap), 0.0)] * 2
     else:
         turned = _TURN_SINE / math.sqrt(size) * tail.coherences
         is_required = np.arange(layer_count) < min_count
@@ -186,11 +185,9 @@ def estimate_clipped_mean(
             for factors in (tail.coherences, turned)
         ]
     weights, biases = map(np.array, zip(*pairs, strict=True))
-    # In a heavy tail, the noisy counts locate the cap only to within a knot.
-    position = np.interp(math.log(cap), np.log(code.knots), np.arange(layer_count))
+    # In a heavy tail, the noisy counts may have placed the cap too low.
     heaviness = float(np.interp(unit * cap / (min_cap or math.inf), _HEAVY_TAIL_CAPS, (0, 1)))
-    fractions = np.clip(position + heaviness + 1 - np.arange(layer_count), 0, 1)
-    changes = fractions * code.loadings - weights
+    changes = _compute_exact_weights(code, cap * 2 ** (heaviness / 2)) - weights
     excess, excess_noise = _measure_excess(weights, layers, noise, tail, code)
     return ClippedMean(
         values=unit * _combine_layers(weights, layers, tail.direction),
@@ -382,6 +379,11 @@ def _choose_weights(
     weights: FloatArray = scipy.linalg.lstsq(matrix, targets, lapack_driver="gelsy")[0]
     biases = np.sum(shares * np.abs(rises - increments @ weights), axis=1)
     return weights, math.sqrt(probabilities @ biases**2)
+
+
+def _compute_exact_weights(code: RadialCode, cap: float) -> FloatArray:
+    """Return the weights that count a resident at each knot for that knot, or for cap if less."""
+    return np.linalg.solve(code.code_words, code.knots.clip(max=cap)).astype(np.float64)
 
 
 def _combine_layers(weights: FloatArray, layers: FloatArray, direction: FloatArray) -> FloatArray:
