@@ -52,6 +52,10 @@ class Tuning:
     trust_radius: float = 10.0
     # An attribute's axis is whitened as if its holders numbered this many times the noise.
     min_holder_ratio: float = 15.0
+    # Above this noise in a share of the residents, a small variance's axis is whitened as if it had
+    # at least that curvature, which is nearly a long diary's.
+    min_variance_noise: float = 0.004
+    variance_floor: float = 0.4
     # The search ends below this condition number (before noise) and root mean square whitened step.
     max_condition_number: float = 2.0
     search_tolerance: float = 0.1

@@ -93,6 +93,9 @@ def compute_whitening_ridge(
 
     On a longer axis their few holders would move to layers that noise hides. The curvature would
     seem to have fallen, and every round would lengthen the axis again.
+
+    It does so for a small variance too, along which a resident's Hessian is a fourth moment. That
+    tail would set the knots, and so the noise, of every entry (journal/null-variances.md).
     """
     nonzero_information = max(_TRIP_INFORMATION * scales.trip_count / scales.active_fraction, 1)
     # The residents who make a rare choice mostly make it once.
@@ -100,6 +103,12 @@ def compute_whitening_ridge(
     is_moderate = is_linear & (np.abs(centre) < _MAX_MODERATE_SIZE * scales.units)
     curvatures = np.where(scales.is_rare, nonzero_information, is_moderate / 2)
     floors = TUNING.min_holder_ratio * hessian.unit_noise * curvatures
+    if hessian.unit_noise > TUNING.min_variance_noise:
+        is_small = np.isin(range(len(floors)), scales.coordinates.indices) & (centre < 1)
+        # With one trip each, only a long ridge determines a variance.
+        panel_fraction = max(1 - scales.active_fraction / scales.trip_count, 0)
+        floor = TUNING.variance_floor * scales.active_fraction * panel_fraction
+        floors = np.maximum(floors, is_small * floor * scales.units**2)
     return compute_diagonal_ridge(scales, basis, hessian.floor_matrix(), floors)
 
 
