@@ -66,6 +66,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [node-cpu](node-cpu.md) | Noise, not the kernel, dominated a mean node's CPU time. The first round of changes cut the rest from 601 to 479 ms a fit |
 | [node-memory](node-memory.md) | Loading kernels without the compiler, and SciPy lazily, cut a node from 265 to 130 MiB. The target for `metro` was missed |
 | [padding-cost](padding-cost.md) | A sample and a capacity that follow the node cut a small node's CPU time to a third. Dummy diaries cost less, but leak |
+| [node-work](node-work.md) | Five smaller cuts in a node's work for a fit, and six that were not worth it |
 | [node-shards](node-shards.md) | A large node uses processes, since threads overran the padding: 0.43 s a query instead of 1.13 |
 | [node-disks](node-disks.md) | Erasure overwrites in place on a full disk. A backup reads one snapshot: 300 MiB in 3 s under writes |
 | [import-batches](import-batches.md) | The host names a batch; without a name, only identifiers and calendar days decide |
