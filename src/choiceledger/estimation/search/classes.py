@@ -172,23 +172,22 @@ def search_classes(
     given = np.array(
         [task.start_values.get(x.name, x.value if x.has_start else 0.0) for x in model.parameters]
     )
-    starts, gain = given[np.newaxis][: mixture.has_different_classes(given)], None
-    if not (len(starts) and session.is_resumed):
+    points, gain = given[np.newaxis][: mixture.has_different_classes(given)], None
+    starts = [replace(scales, start=point) for point in points]
+    if not (starts and session.is_resumed):
         budget_units = session.context.rho_units
         session.set_budget(_SCREENING_BUDGET_RATIO * budget_units)
         heterogeneity = yield from _fit_equal_classes(session, mixture, scales)
-        point, gain = yield from _screen_classes(session, mixture, scales, heterogeneity, starts)
+        screened, gain = yield from _screen_classes(session, mixture, scales, heterogeneity, points)
         session.set_budget(budget_units)
         if gain.is_insufficient and has_spare_iterations(session):
             return gain.describe_requirement(session)
         splits = yield from _draw_splits(session, mixture, scales, heterogeneity.point)
-        starts = np.vstack([starts, point, splits])
+        starts += [screened, *(replace(scales, start=point) for point in splits)]
     searches = list[SearchResult]()
     for start in starts:
         limit = session.spent_fraction + _SPLIT_FRACTION / len(starts)
-        searches.append(
-            (yield from search_optimum(session, replace(scales, start=start), limit, True))
-        )
+        searches.append((yield from search_optimum(session, start, limit, True)))
     search = searches[(yield from _find_best_point(session, [item.point for item in searches]))]
     units = scales.units * np.where(mixture.is_class_specific, _RIDGE_UNIT_FACTOR, 1)
     last = replace(scales, start=search.point, basis=search.basis.axes, units=units)
@@ -281,8 +280,11 @@ def _screen_classes(
     scales: Scales,
     heterogeneity: Heterogeneity,
     given_starts: FloatArray,
-) -> Procedure[tuple[FloatArray, ClassGain]]:
-    """Search until the class gain is sufficient, or the screening's budget is spent."""
+) -> Procedure[tuple[Scales, ClassGain]]:
+    """Search until the class gain is sufficient, or the screening's budget is spent.
+
+    The scales in the result start where that search ended.
+    """
     splits = heterogeneity.create_splits(mixture)
     is_exchangeable = mixture.list_relabelings(splits[0])[1].all()
     starts = [*splits[: 1 if is_exchangeable else 2], *given_starts]
@@ -291,9 +293,9 @@ def _screen_classes(
         search = yield from search_optimum(session, scales, _SCREENING_FRACTION, True)
         gain = yield from _measure_gain(session, mixture, search.point, heterogeneity)
         is_exhausted = session.spent_fraction > _SCREENING_FRACTION
-        if gain.is_sufficient or is_exhausted or not has_spare_iterations(session):
-            return search.point, gain
         scales = replace(scales, start=search.point, basis=search.basis.axes)
+        if gain.is_sufficient or is_exhausted or not has_spare_iterations(session):
+            return scales, gain
 
 
 def _measure_gain(
