@@ -5,12 +5,14 @@ import math
 import numpy as np
 
 from choiceledger.estimation.measurement.statistics import FitStatistic
+from choiceledger.estimation.measurement.stencils import Indices
 from choiceledger.estimation.measurement.tails import estimate_mean
 from choiceledger.estimation.nonlinear.reference_trips import ReferenceTrips
 from choiceledger.estimation.nonlinear.utilities import MemberUtilities
 from choiceledger.estimation.search.grids import create_null_parameters
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
+from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT
@@ -21,6 +23,8 @@ STEP_LENGTH = 0.02
 # The noise that a mean of values in [-1, 1] aims for.
 _LOG_GAIN_NOISE = 0.05
 _LAYER_COUNT = 8
+# An anchor with probes costs a node about as much as three without.
+_MIN_SHARING_COUNT = 4
 
 
 def measure_pairs(
@@ -40,7 +44,10 @@ def measure_pairs(
     share = min(share, session.remaining_fraction / 4)
     name = "pair_products" if lengths else "pair_gains"
     block = Block(name, pairs.shape[1], norm, share, _LAYER_COUNT, is_weighted=True)
-    statistic = FitStatistic((block,), pair_lengths=lengths)
+    keys = np.unique(np.vstack([*pairs]), axis=0, return_inverse=True)[1].reshape(2, -1)
+    keys = keys[:, np.arange(PAIR_COUNT) % block.size]
+    anchors = choose_copy_anchors(session.model, np.append(keys, keys[-1, -1]))
+    statistic = FitStatistic((block,), anchors=anchors, pair_lengths=lengths)
     releases, _ = yield from session.run_query(statistic, fill_pair_candidates(pairs))
     mean = estimate_mean(releases[name])
     return mean.values, math.sqrt(mean.variance)
@@ -64,6 +71,18 @@ def measure_log_gains(
     statistic = FitStatistic((block,), log_gain_range=log_range, pair_lengths=(*lengths.tolist(),))
     releases, _ = yield from session.run_query(statistic, fill_pair_candidates(candidates))
     return releases[block.name].sum_layers()
+
+
+def choose_copy_anchors(model: Model, keys: Indices) -> tuple[int, ...]:
+    """Return `FitStatistic.anchors`, given equal keys for the near copies of one candidate.
+
+    keys omit the incumbent. Many copies share the modes and the draws of their median.
+    """
+    anchors = np.arange(1 + len(keys))
+    for key in np.unique(keys):
+        if len(indices := 1 + np.flatnonzero(keys == key)) >= _MIN_SHARING_COUNT:
+            anchors[indices] = indices[len(indices) // 2]
+    return tuple(anchors.tolist()) if model.mixing == "normal" else ()
 
 
 def fill_pair_candidates(pairs: FloatArray) -> FloatArray:

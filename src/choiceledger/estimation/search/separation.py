@@ -12,6 +12,7 @@ import scipy
 
 from choiceledger.estimation.inference.estimate import Inference
 from choiceledger.estimation.measurement.statistics import FitStatistic
+from choiceledger.estimation.nonlinear.comparisons import choose_copy_anchors
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.session import FitSession, Procedure
 from choiceledger.estimation.tuning import TUNING
@@ -58,6 +59,7 @@ def find_separated_parameters(
         share = SEPARATION_BUDGET_FRACTIONS[index] * session.remaining_fraction
         statistic = FitStatistic(
             (Block("positive_gains", count, math.sqrt(count) / 2, share),),
+            anchors=choose_copy_anchors(session.model, np.arange(CANDIDATE_COUNT - 1) % count),
             gain_penalties=tuple(penalties[is_unopposed]),
         )
         # Each step is tried at several lengths, whose gains a node averages.
