@@ -80,3 +80,5 @@ term, and 15 to 25 times with random coefficients too. The target was 2. In orde
 1. Correlated and willingness-to-pay models are logits whose utilities are linear in some coefficients. The pair kernel could take each resident's changes of those from the general evaluator.
 2. A nest's sum of exponentials factors like the logit's, but a change of its parameter does not. That parameter could be a reserved probe, as a random coefficient is.
 3. The interpreter spends 6 ns on an operation that would take 1.5 in registers. Compiling each model would cost a small node more than it saves.
+
+[compiled-models.md](compiled-models.md) took up these three.

@@ -1,23 +1,32 @@
 """The generic evaluator, the pooled fit and predictions, against an independent likelihood."""
 
+import platform
 import re
 from dataclasses import replace
 
-import numba
 import numpy as np
 import pytest
+from llvmlite import binding
 
+from benchmarks.cases.class_families import CLASS_FAMILIES
 from benchmarks.cases.families import FAMILIES
+from benchmarks.cases.oracle import Problem, Taste
 from benchmarks.cases.surveys import SURVEY_MODELS
+from benchmarks.compute.family_queries import MODELS, choose_centre, load_diaries
 from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.likelihood import create_likelihood
-from choiceledger.likelihood.generic import interpreter
+from choiceledger.likelihood.generic.compiler import Program, create_target_machine
+from choiceledger.likelihood.generic.evaluator import GenericLikelihood
+from choiceledger.likelihood.generic.pairs import find_pairs
 from choiceledger.likelihood.generic.posteriors import create_posteriors
+from choiceledger.likelihood.generic.programs import build_factor_program, build_programs
 from choiceledger.model.data.design import build_design
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import ModelError, parse_model
 
-RUN_COLUMNS = interpreter.run_columns
+RUN_COLUMNS = Program.run_columns
+_SCALAR_UTILITIES = "x", "y", "0", "a * log(b + z)"
 each_family = pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)
 
 
@@ -199,42 +208,128 @@ def test_nest_parameter_stays_in_its_range():
     assert (result.converged, result.bounded_names, result.estimates[-1]) == (True, ("theta",), 1)
 
 
+def test_candidates_without_a_variance_are_exact_beside_integrated_ones():
+    family = FAMILIES["nested_mixed"]
+    diaries = family.generate_diaries([2, 30])
+    fixed = family.truth * [not item.is_standard_deviation for item in family.model.parameters]
+    candidates = [fixed, family.truth, 0.5 * fixed, 1.001 * family.truth]
+    expected = np.transpose([family.compute_log_likelihoods(diaries, x) for x in candidates])
+    result = score_candidates(
+        family.model, diaries, candidates, draw_count=512, anchors=[0, 1, 2, 1]
+    )
+    errors = np.abs(result.log_likelihoods[:, np.newaxis] + result.differences - expected)
+    assert (errors < [1e-9, 0.003, 1e-9, 0.003]).all()
+
+
+def create_hessian_candidates(centre, scales, step=1e-3, curvature=0.0):
+    """Return an incumbent, centre, its axes and their sums, along axes with that curvature."""
+    axes = np.linalg.qr(np.random.default_rng(2).normal(size=(len(centre),) * 2))[0]
+    offsets = step * np.vstack(
+        [axes, axes[np.array(np.tril_indices(len(axes)))].sum(axis=0), -axes]
+    )
+    return np.vstack([1.001 * centre, centre, centre + scales * (offsets + curvature * offsets**2)])
+
+
+@pytest.mark.parametrize("curvature", [0, 10, 1000])
+@pytest.mark.parametrize("name", ["nested", "weighted_logit", "correlated_mixed", "box_cox_mixed"])
+def test_interpolated_pairs_equal_evaluated_ones(name, curvature):
+    model, diaries = parse_model(MODELS[name]), load_diaries(4)
+    diaries = replace(diaries, offsets=np.array([0, 1, 7, 47, diaries.trip_count]))
+    centre, size = choose_centre(model), len(model.parameters)
+    candidates = create_hessian_candidates(centre, 0.2, 1e-3, curvature)
+    # Out of order, the pairs are not recognized. The draws are the same.
+    order = np.r_[0, 1, len(candidates) - 1 : 1 : -1]
+    actual, expected = (
+        score_candidates(model, diaries, x, anchors=[1] * len(x)).differences
+        for x in (candidates, candidates[order])
+    )
+    rows, columns = 2 + np.array(np.tril_indices(size))
+    expected, indexes = expected[:, order], 2 + size + np.arange(len(rows))
+    entries = expected[:, indexes] - expected[:, rows] - expected[:, columns] + expected[:, 1:2]
+    errors = np.abs(actual - expected).max(axis=1) / np.abs(entries).max(axis=1)
+    assert errors.max() < 1e-3
+    pairs = find_pairs(centre, (candidates - centre).T, 2)
+    assert len(pairs.doubled) == (size if curvature < 1000 else 0)
+
+
+@pytest.mark.parametrize("distribution", ["normal", "lognormal"])
+def test_second_difference_of_a_very_long_diary_has_little_simulation_noise(distribution):
+    problem = Problem([Taste(-0.6), Taste(-0.7, 0.5, distribution)], [3000] * 8)
+    likelihood = GenericLikelihood(problem.model, problem.diaries, np.random.default_rng(0))
+    candidates = problem.truth + np.outer([0, 1e-3, 2e-3], [0, 0, 0.5])
+    differences = [
+        likelihood.score_candidates(candidates, np.arange(8), 8, [0] * 3).differences
+        for _ in range(10)
+    ]
+    # Along this step, the mean second derivative is -2.
+    assert np.std(differences @ np.array([1, -2, 1]) / 1e-6, axis=0).mean() < 0.1
+
+
 def record_calls(diaries, monkeypatch):
-    family, calls = FAMILIES["mixed_willingness_to_pay"], []
+    model, calls = parse_model(MODELS["wtp_mixed"]), []
 
     def record_call(*arguments):
         calls.append(arguments)
         return RUN_COLUMNS(*arguments)
 
-    monkeypatch.setattr(interpreter, "run_columns", record_call)
-    wide = np.where(np.equal(family.model.parameter_names, "b_cost.sigma"), 2, family.truth)
-    candidates = [family.truth, 1.001 * family.truth, wide, 1.001 * wide, family.truth]
-    result = score_candidates(family.model, diaries, candidates, anchors=[0, 0, 2, 2, 4])
-    return calls, result.log_likelihoods
+    monkeypatch.setattr(Program, "run_columns", record_call)
+    centre = choose_centre(model)
+    wide = np.where(np.equal(model.parameter_names, "b_cost.sigma"), 2, centre)
+    candidates = [wide, 1.001 * wide, *create_hessian_candidates(centre, 0.2)]
+    anchors = [0, 0, 2] + [3] * (len(candidates) - 3)
+    return calls, score_candidates(model, diaries, candidates, anchors=anchors)
 
 
 @pytest.mark.parametrize("value", [np.nan, 1e14, 1e-310, 0.0])
 @pytest.mark.parametrize("column", ["choice", "available_walk", "time_walk"])
 def test_one_diarys_values_change_neither_the_work_nor_another_result(column, value, monkeypatch):
-    diaries, records = FAMILIES["nested"].generate_diaries([3, 40]), []
+    columns, records = {x: y[:43] for x, y in load_diaries(1).columns.items()}, []
     for _ in range(2):
-        calls, log_likelihoods = record_calls(diaries, monkeypatch)
-        work = [(id(x[0]), x[-2].tolist(), x[-1], [*map(np.shape, x)]) for x in calls]
-        records.append((work, log_likelihoods[0]))
-        diaries.columns[column][3:] = value
+        calls, result = record_calls(Diaries(np.array([0, 3, 43]), columns), monkeypatch)
+        work = [(x[0], x[-1].tolist(), [*map(np.shape, x)]) for x in calls]
+        records.append((work, result.log_likelihoods[0], result.differences[0].tolist()))
+        columns[column] = np.where(np.arange(43) < 3, columns[column], value)
     assert records[0] == records[1]
-    assert len(RUN_COLUMNS.signatures) == 1
 
 
-def test_compiled_interpreter_does_not_branch_on_a_float(monkeypatch):
-    # Code that came from the cache cannot be inspected.
-    function = numba.njit(error_model="numpy")(RUN_COLUMNS.py_func)
-    calls, _ = record_calls(FAMILIES["nested"].generate_diaries([1]), monkeypatch)
-    function.compile(tuple(map(numba.typeof, calls[0])))
-    code = function.inspect_llvm(function.signatures[0])
-    assert re.search(r"fcmp [a-z ]*<\d+ x double>", code)
-    assert not re.findall(r"fpto[su]i|llvm\.(?:exp|log|pow)\.", code)
-    for body in code.split("\ndefine "):
-        assert not set(re.findall(r"(%\S+) = fcmp", body)) & set(
-            re.findall(r"br i1 (%[^,]+)", body)
+@pytest.mark.skipif(platform.machine().lower() not in ("x86_64", "amd64"), reason="x86 only")
+@pytest.mark.parametrize("processor", ["host", "haswell", "x86-64"])
+def test_machine_code_neither_branches_on_a_float_nor_calls_a_library(processor):
+    machine = create_target_machine()
+    if processor != "host":
+        machine = binding.Target.from_default_triple().create_target_machine(processor, opt=1)
+    # Utilities without a parameter are equal in all lanes, so their operations could be scalar.
+    texts = [f'alternatives.{x} = {{ utility = "{y}" }}' for x, y in enumerate(_SCALAR_UTILITIES)]
+    scalar_model = parse_model("\n".join(['choice = "c"\nparameters = { a = {}, b = {} }', *texts]))
+    models = [
+        scalar_model,
+        *(x.model for x in (*FAMILIES.values(), CLASS_FAMILIES["cross_nested"])),
+    ]
+    for program in [build_factor_program(3), *(x for y in models for x in build_programs(y))]:
+        code = machine.emit_assembly(binding.parse_assembly(program.source))
+        assert re.search(r"mulpd|fmadd\d+pd", code)
+        # Every way from a vector register to the flags, an integer register or a routine.
+        pattern = r"\t(?:v?u?comis|v?ptest|vtestp|k(?:or)?test|v?p?movmsk|v?cvtt?[sp]d2|call).*"
+        assert not re.findall(rf"{pattern}|.*%(?:[xyz]mm|k)\d+, %[er]\w+$", code, re.MULTILINE)
+
+
+def test_largest_model_compiles_to_the_value_of_a_direct_computation():
+    size, generator = 128, np.random.default_rng(0)
+    values, coefficients = generator.normal(size=(size, 5)), generator.normal(size=size) / 10
+    text = 'choice = "choice"\nweight = "weight"\n' + "".join(
+        f"parameters.b{k} = {{}}\n" for k in range(size)
+    )
+    indexes = (3 * np.arange(32)[:, np.newaxis] + np.arange(60)) % size
+    for j, row in enumerate(indexes):
+        text += (
+            f'alternatives.{j}.utility = "{" + ".join(f"b{k} * x{(k + j) % size}" for k in row)}"\n'
         )
+    columns = {f"x{k}": x for k, x in enumerate(values)} | {
+        "choice": np.zeros(5),
+        "weight": np.ones(5),
+    }
+    result = score_candidates(parse_model(text), Diaries(np.array([0, 5]), columns), [coefficients])
+    utilities = np.array([coefficients[x] @ values[(x + j) % size] for j, x in enumerate(indexes)])
+    assert result.log_likelihoods == pytest.approx(
+        np.sum(utilities[0] - np.logaddexp.reduce(utilities))
+    )

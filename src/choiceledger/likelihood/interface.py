@@ -59,5 +59,5 @@ class ResidentLikelihood(Protocol):
         of candidate i. The two may share their draws, and their difference must keep its relative
         precision. Without anchors, the candidates may be at any distance from one another.
         Without needs_second_order, a difference's second-order term may have more simulation noise.
-        A Hessian is cheapest if one call has its axes first, and then their exact sums.
+        A Hessian is cheapest if one call has its axes first, and then their sums.
         """

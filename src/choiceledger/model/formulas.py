@@ -1,5 +1,7 @@
 """Formulas that the private fit, the analyses and the pooled estimator share."""
 
+from functools import reduce
+
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -28,7 +30,8 @@ def apply_to_parameters(operator: str, *operands: ArrayLike) -> Array:
     """Apply the NumPy ufunc named operator to values that are public, unlike those of a diary."""
     if operator == "exp":
         operands = (np.clip(operands[0], -_MAX_EXPONENT / 3, _MAX_EXPONENT / 3),)
-    result: Array = getattr(np, operator)(*operands)
+    function, arrays = getattr(np, operator), [np.asarray(item, np.float64) for item in operands]
+    result: Array = reduce(function, arrays) if function.nin == 2 else function(*arrays)
     return result
 
 

@@ -3,7 +3,6 @@
 import numpy as np
 
 from choiceledger.dictionary.tasks import Task
-from choiceledger.likelihood.generic.evaluator import compile_interpreter
 from choiceledger.likelihood.kernel_evaluator import compile_kernels
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.tasks.common.minimum_count import MinimumCountSource
@@ -25,4 +24,3 @@ def create_vector_source(
 def warm_up() -> None:
     """Compile or load every kernel, so that no query has to."""
     compile_kernels()
-    compile_interpreter()

@@ -50,8 +50,6 @@ def differentiate_design(
 
     def evaluate(rows: Indexes, candidates: Array) -> Array:
         selected = posteriors.select_rows(rows)
-        if not size:
-            return selected.compute_log_likelihoods(candidates)
         anchor, starts = describe_anchor(model, candidates), np.zeros((len(rows), size, 1))
         proposals = find_proposals(selected, values, anchor.sigmas, starts, NEWTON_STEP_COUNT)
         _hold_draws_at_edges(selected, values, anchor.sigmas == 0, proposals)
@@ -61,12 +59,31 @@ def differentiate_design(
     for rows in np.array_split(
         all_rows, 1 + len(all_rows) * len(values) ** 2 // _MAX_ELEMENT_COUNT
     ):
+        if not size:
+            yield RowDerivatives(
+                rows, *_differentiate_gradients(posteriors.select_rows(rows), values, steps)
+            )
+            continue
         log_likelihoods, scores, hessians = compute_central_differences(
             partial(evaluate, rows), values, np.diag(steps)
         )
         yield RowDerivatives(
             rows, log_likelihoods, scores / steps, hessians / np.outer(steps, steps)
         )
+
+
+@np.errstate(all="ignore")
+def _differentiate_gradients(
+    posteriors: Posteriors, values: Array, steps: Array
+) -> tuple[Array, Array, Array]:
+    """Without random coefficients, the gradient is exact, and a Hessian needs only 2 P of them."""
+    candidates = values + np.vstack([0 * steps, np.diag(steps), -np.diag(steps)])
+    points = np.zeros((len(posteriors.trip_ranges), 0, len(candidates)))
+    results = posteriors.differentiate_densities(candidates, points)
+    above, below = np.split(results[:, 1:, 1:], 2, axis=2)
+    # Beside an undefined utility, the derivatives are undefined.
+    hessians = (below - above) / (2 * steps) + 0 * results[:, :1].sum(axis=2, keepdims=True)
+    return results[:, 0, 0], results[:, 1:, 0], (hessians + hessians.mT) / 2
 
 
 @np.errstate(all="ignore")

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from choiceledger.estimation.pooled.derivatives import Derivatives, merge_derivatives
 from choiceledger.estimation.pooled.objective import Objective
 from choiceledger.estimation.pooled.optimizer import Optimum, SearchSpace, maximize_likelihood
-from choiceledger.likelihood.generic.instructions import GROUP_SIZE, LANE_COUNT
 from choiceledger.likelihood.generic.posteriors import create_posteriors
 from choiceledger.model.data.design import Design
 from choiceledger.model.formulas import Array
@@ -18,6 +17,8 @@ from choiceledger.model.structure import Model
 # In standard errors.
 _TOLERANCE = 0.05
 _MAX_ITERATION_COUNT = 60
+# The outer products need many independent rows.
+_ROW_TRIP_COUNT = 8
 
 
 def evaluate_scores(model: Model, objective: Objective, values: Array) -> Derivatives:
@@ -25,8 +26,7 @@ def evaluate_scores(model: Model, objective: Objective, values: Array) -> Deriva
 
     @np.errstate(all="ignore")
     def evaluate_design(design: Design) -> Derivatives:
-        # The products need many independent rows, and this many trips fill the lanes.
-        starts = np.arange(0, design.offsets[-1], LANE_COUNT // GROUP_SIZE)
+        starts = np.arange(0, design.offsets[-1], _ROW_TRIP_COUNT)
         is_weighted = len(np.unique(design.weights[design.weights > 0])) > 1
         offsets = np.union1d(design.offsets if is_weighted else design.offsets[-1:], starts)
         weights = np.full(len(offsets) - 1, design.weights.max())

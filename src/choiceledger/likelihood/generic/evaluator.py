@@ -15,6 +15,7 @@ from choiceledger.likelihood.generic.integration import (
     describe_anchor,
     integrate_likelihoods,
 )
+from choiceledger.likelihood.generic.pairs import Pairs, find_pairs
 from choiceledger.likelihood.generic.posteriors import create_posteriors
 from choiceledger.likelihood.generic.proposals import (
     NEWTON_STEP_COUNT,
@@ -32,7 +33,6 @@ from choiceledger.model.data.design import build_design
 from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.formulas import Array
-from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Model
 
 # Short diaries are cheap and their posteriors skewed. Between these stored lengths, the draws
@@ -88,14 +88,21 @@ class GenericLikelihood:
         model, rows = self._posteriors.model, np.asarray(rows, np.int64)
         if candidates.shape[1:] != (len(model.parameters),):
             raise ValueError(f"{candidates.shape=} does not have {len(model.parameters)} columns")
-        points = np.asarray(candidates, np.float64)
+        points, posteriors = np.asarray(candidates, np.float64), self._posteriors.select_rows(rows)
         if groups := _group_candidates(model, points.tobytes(), tuple(anchors)):
             chunks = np.array_split(rows, 1 + len(rows) * len(groups) // _MAX_PROPOSAL_COUNT)
-            values = np.concatenate(
-                [self._integrate_rows(groups, x, draw_count, needs_second_order) for x in chunks]
+            parts = [
+                self._integrate_rows(groups, x, draw_count, needs_second_order) for x in chunks
+            ]
+            indexes = np.concatenate([item for _, item in groups])
+            others = np.setdiff1d(np.arange(len(points)), indexes, assume_unique=True)
+            values = np.hstack(
+                [np.vstack(parts), posteriors.compute_log_likelihoods(points[others])]
             )
+            values = values.take(np.argsort(np.concatenate([indexes, others])), axis=1)
         else:
-            values = self._posteriors.select_rows(rows).compute_log_likelihoods(points)
+            pairs = _find_last_pairs(model, points.tobytes(), anchors[-1]) if anchors else None
+            values = posteriors.compute_log_likelihoods(points, pairs)
         values = np.where(np.isfinite(values), values, UNDEFINED_LOG_LIKELIHOOD)
         values *= self.trip_counts[rows, np.newaxis] > 0
         return LogLikelihoods(values - values[:, :1], values[:, 0])
@@ -103,25 +110,26 @@ class GenericLikelihood:
     def _integrate_rows(
         self, groups: _Groups, rows: NDArray[np.int64], draw_count: int, needs_second_order: bool
     ) -> Array:
+        """The result's columns are in the order of the groups' indexes."""
         anchors = [anchor for anchor, _ in groups]
         proposals = self._find_proposals(anchors, rows)
         sampling_plans = self._count_draws(anchors[0], rows, draw_count)
         sampling_plans[:, 1] = sampling_plans[:, 1] if needs_second_order else 1
         uniforms = self._generator.random((len(rows), 2 + self._retained_shifts.shape[1]))
         shifts = np.stack([self._retained_shifts[rows], uniforms[:, 2:]], axis=1)
-        values = np.empty((len(rows), sum(len(indexes) for _, indexes in groups)))
+        values = [np.empty((len(rows), len(indexes))) for _, indexes in groups]
         lattice_weights = np.empty((len(groups), len(rows), 2))
         for sampling_plan in set(map(SamplingPlan._make, sampling_plans.tolist())):
             members = np.flatnonzero((sampling_plans == sampling_plan).all(axis=1))
             posteriors = self._posteriors.select_rows(rows[members])
-            for index, (anchor, indexes) in enumerate(groups):
+            for index, (anchor, _) in enumerate(groups):
                 arguments = proposals[members, index], shifts[members], uniforms[members, 0]
                 results = integrate_likelihoods(posteriors, anchor, sampling_plan, *arguments)
-                values[members[:, np.newaxis], indexes], lattice_weights[index, members] = results
+                values[index][members], lattice_weights[index, members] = results
         is_retained = uniforms[:, 1:2] < lattice_weights[0, :, :1]
         retained = np.where(is_retained, shifts[:, 0], shifts[:, 1])
         defer_update(partial(self._retained_shifts.__setitem__, rows, retained))
-        return values
+        return np.hstack(values)
 
     def _find_proposals(self, anchors: list[Anchor], rows: NDArray[np.int64]) -> Proposals:
         """A new anchor's search starts from a kept mode of another anchor, if there is one."""
@@ -158,28 +166,25 @@ class GenericLikelihood:
 
 @cache_per_query
 @count_as_fixed_cost()
+def _find_last_pairs(model: Model, candidate_bytes: bytes, anchor_index: int) -> Pairs:
+    """Return the pairs among the candidates that follow an anchor."""
+    candidates = np.frombuffer(candidate_bytes).reshape(-1, len(model.parameters))
+    anchor = candidates[anchor_index]
+    return find_pairs(anchor, (candidates - anchor).T, anchor_index + 1)
+
+
+@cache_per_query
+@count_as_fixed_cost()
 def _group_candidates(model: Model, candidate_bytes: bytes, anchors: tuple[int, ...]) -> _Groups:
-    """The largest group is the first. There is none if no coefficient varies.
+    """The largest group is the first. Candidates that need no draws are in none.
 
     The result is cached, because a query's rows arrive in several calls.
     """
     candidates = np.frombuffer(candidate_bytes).reshape(-1, len(model.parameters))
-    if not compute_normal_moments(model, candidates)[..., 1:].any():
-        return []
-    indexes = np.arange(len(candidates))
-    owners = np.array(anchors) if anchors else indexes
-    groups = [np.r_[x, indexes[(owners == x) & (indexes != x)]] for x in np.unique(owners)]
-    return [
-        (describe_anchor(model, candidates[x]), x) for x in sorted(groups, key=len, reverse=True)
-    ]
-
-
-def compile_interpreter() -> None:
-    """Compile the interpreter or load it from the cache. One compilation serves every model."""
-    model = parse_model(
-        'choice = "c"\nparameters.b = {}\nalternatives = {0.utility = "b", 1.utility = 0}'
-    )
-    likelihood = GenericLikelihood(
-        model, Diaries(np.zeros(2, np.int64), {}), np.random.default_rng(0)
-    )
-    likelihood.score_candidates(model.start_values[np.newaxis], [0])
+    has_variance = compute_normal_moments(model, candidates)[..., 1:].any(axis=(1, 2))
+    owners, groups = np.array(anchors) if anchors else np.arange(len(candidates)), []
+    for owner in np.unique(owners[has_variance]):
+        members = np.flatnonzero(owners == owner)
+        anchor = describe_anchor(model, candidates[members], int(np.sum(members < owner)))
+        groups.append((anchor, np.r_[owner, members[members != owner]]))
+    return sorted(groups, key=lambda group: -len(group[1]))

@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 
 from choiceledger.likelihood.generic.draws import create_draws
-from choiceledger.likelihood.generic.interpreter import flush_subnormals
 from choiceledger.likelihood.generic.posteriors import Posteriors
 from choiceledger.likelihood.generic.probes import (
     Probes,
@@ -20,6 +19,7 @@ from choiceledger.likelihood.generic.probes import (
     describe_probes,
 )
 from choiceledger.likelihood.generic.proposals import Proposals, count_modes, create_layout
+from choiceledger.likelihood.subnormals import flush_subnormals
 from choiceledger.model.formulas import Array, compute_softmax
 from choiceledger.model.structure import Model
 
@@ -43,15 +43,15 @@ class SamplingPlan(NamedTuple):
 
 
 @np.errstate(all="ignore")
-def describe_anchor(model: Model, candidates: Array) -> Anchor:
-    """The first of candidates is the anchor, and the others are its probes."""
-    values = model.name_values(anchor := candidates[0])
+def describe_anchor(model: Model, candidates: Array, index: int = 0) -> Anchor:
+    """The anchor is at index, and the other candidates are its probes."""
+    values = model.name_values(anchor := candidates[index])
     sigmas = [
         item.exponential_sign * values[item.standard_deviation.name]
         for item in model.random_coefficients
         if item.standard_deviation
     ]
-    return Anchor(anchor, np.abs(sigmas), describe_probes(model, anchor, candidates[1:]))
+    return Anchor(anchor, np.abs(sigmas), describe_probes(model, candidates, index))
 
 
 @np.errstate(all="ignore")
@@ -71,7 +71,8 @@ def integrate_likelihoods(
         each lattice's share (n, B) of the anchor's likelihood.
     """
     fields = proposals.view(create_layout(posteriors.model))[:, 0]
-    change_count, probe_count = anchor.probes.changes.shape
+    (change_count, probe_count), size = anchor.probes.changes.shape, sampling_plan.subsample_size
+    column_count = probe_count - len(anchor.probes.pairs.interpolated)
 
     def integrate_rows(rows: slice) -> tuple[Array, Array]:
         selected = posteriors.select_rows(rows)
@@ -89,15 +90,21 @@ def integrate_likelihoods(
         results = np.repeat(log_likelihoods[:, np.newaxis], 1 + probe_count, axis=1)
         if probe_count:
             sample = Sample(points, values, weights, log_weights, covariances, cross_derivatives)
-            results[:, 1:] += compute_differences(
-                selected, anchor.probes, sample, sampling_plan.subsample_size, uniforms[rows]
-            )
+            for part in _split_rows(len(points), max(change_count, size) * column_count):
+                arguments = Sample(*(x[part] for x in sample)), size, uniforms[rows][part]
+                results[part, 1:] += compute_differences(
+                    selected.select_rows(part), anchor.probes, *arguments
+                )
         return results, weights.reshape(len(points), 2, shifts.shape[1], -1).sum(axis=(1, 3))
 
-    row_size = max(change_count, sampling_plan.subsample_size) * max(
-        sampling_plan.draw_count, probe_count
+    row_size = (
+        max(change_count if probe_count else shifts.shape[2], size) * sampling_plan.draw_count
     )
-    count = max(_MAX_ELEMENT_COUNT // row_size, 1)
-    chunks = [integrate_rows(slice(start, start + count)) for start in range(0, len(shifts), count)]
+    chunks = [*map(integrate_rows, _split_rows(len(shifts), row_size))]
     log_likelihoods, lattice_weights = map(np.concatenate, zip(*chunks, strict=True))
     return log_likelihoods, lattice_weights
+
+
+def _split_rows(row_count: int, row_size: int) -> list[slice]:
+    count = max(_MAX_ELEMENT_COUNT // row_size, 1)
+    return [slice(start, start + count) for start in range(0, row_count, count)]

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.likelihood.generic.instructions import LANE_COUNT
-from choiceledger.likelihood.generic.interpreter import run_program
+from choiceledger.likelihood.generic.compiler import Program
+from choiceledger.likelihood.generic.pairs import Pairs
 from choiceledger.likelihood.generic.programs import (
     Programs,
     build_factor_program,
@@ -50,7 +50,7 @@ class Mode(NamedTuple):
 
 @dataclass(frozen=True)
 class Posteriors:
-    """features and trip_ranges are those of `run_program`."""
+    """features and trip_ranges are those of `Program.run_columns`."""
 
     model: Model
     programs: Programs
@@ -60,34 +60,38 @@ class Posteriors:
     def select_rows(self, rows: NDArray[np.int64] | slice) -> "Posteriors":
         return replace(self, trip_ranges=self.trip_ranges[rows])
 
-    def compute_log_likelihoods(self, candidates: Array) -> Array:
-        """Return shape (n, L) at z = 0, for L candidates."""
-        shape = len(self.trip_ranges), len(self.model.random_coefficients), len(candidates)
-        program = self.programs.value
-        return run_program(program, candidates, np.zeros(shape), self.features, self.trip_ranges)[
-            :, 0
-        ]
+    def compute_log_likelihoods(self, candidates: Array, pairs: Pairs | None = None) -> Array:
+        """Return shape (n, L) at z = 0, for L candidates. pairs are in the parameters alone."""
+        row_count, size = len(self.trip_ranges), len(self.model.random_coefficients)
+
+        def run_at_origin(program: Program, points: Array) -> Array:
+            return self._run_program(program, points, np.zeros((row_count, size, len(points))))
+
+        if not (pairs and len(pairs.doubled)):
+            return run_at_origin(self.programs.value, candidates)[:, 0]
+        values = run_at_origin(self.programs.value, candidates[pairs.evaluated])[:, 0]
+        results = run_at_origin(self.programs.gradient, candidates[pairs.doubled])
+        return pairs.assemble_values(
+            np.hstack([values, results[:, 0]]), results[:, 1 + size :].mT.copy()
+        )
 
     def evaluate_densities(self, candidates: Array, points: Array) -> Array:
-        """Return log-densities (n, S, L) at points (n, S, K, L). S is 1 or even."""
-        row_count, set_count, size, column_count = points.shape
-        point_count = min(set_count, 2)
-        values = run_program(
-            self.programs.pair if point_count == 2 else self.programs.value,
-            candidates,
-            points.reshape(-1, point_count * size, column_count),
-            self.features,
-            self.trip_ranges.repeat(set_count // point_count, axis=0),
-        )
-        return values.reshape(row_count, set_count, column_count) + _compute_log_priors(points)
+        """Return log-densities (n, ..., L) at points (n, ..., K, L), for 1 or L candidates."""
+        values = self._run_program(self.programs.value, candidates, points)
+        return values[..., 0, :] + _compute_log_priors(points)
 
-    def differentiate_densities(self, candidate: Array, points: Array) -> Array:
-        """Return shape (n, 1 + K + P, L): log-densities at points (n, K, L), and gradients."""
-        program = self.programs.gradient
-        values = run_program(program, candidate[None], points, self.features, self.trip_ranges)
-        values[:, 0] += _compute_log_priors(points)
-        values[:, 1 : 1 + points.shape[1]] -= points
+    def differentiate_densities(self, candidates: Array, points: Array) -> Array:
+        """As `evaluate_densities`, with the gradients: shape (n, ..., 1 + K + P, L)."""
+        values = self._run_program(self.programs.gradient, candidates, points)
+        values[..., 0, :] += _compute_log_priors(points)
+        values[..., 1 : 1 + points.shape[-2], :] -= points
         return values
+
+    def _run_program(self, program: Program, candidates: Array, points: Array) -> Array:
+        trip_ranges = self.trip_ranges.repeat(math.prod(points.shape[1:-2]), axis=0)
+        inputs = points.reshape(len(trip_ranges), *points.shape[-2:])
+        results = program.run_columns(np.atleast_2d(candidates), inputs, self.features, trip_ranges)
+        return results.reshape(*points.shape[:-2], *results.shape[1:])
 
     def find_mode(self, candidate: Array, starts: Array, step_count: int) -> Mode:
         """Evaluate starts, shape (n, K, 1), and then damped Newton steps, step_count in all."""
@@ -96,11 +100,14 @@ class Posteriors:
         points, values = starts, self.differentiate_densities(candidate, starts + offsets)
         fractions = np.ones((len(starts), 1, 1))
         while True:
-            derivatives = (values[:, 1:, 1:] - values[:, 1:, :1]) / _DIFFERENCE_STEP
-            factors, inverses = factor_precisions(-derivatives[:, :size])
+            gradients, others = values[:, 1 : 1 + size], values[:, 1 + size :]
+            factors, inverses = factor_precisions(
+                (gradients[..., :1] - gradients[..., 1:]) / _DIFFERENCE_STEP
+            )
             if (step_count := step_count - 1) == 0:
-                return Mode(values[:, 0, 0], points, factors, inverses, derivatives[:, size:].mT)
-            steps = inverses.mT @ (inverses @ values[:, 1 : 1 + size, :1])
+                derivatives = (others[..., 1:] - others[..., :1]) / _DIFFERENCE_STEP
+                return Mode(values[:, 0, 0], points, factors, inverses, derivatives.mT)
+            steps = inverses.mT @ (inverses @ gradients[..., :1])
             lengths = np.abs(steps).max(axis=1, keepdims=True) / _MAX_NEWTON_STEP
             trial_points = points + steps * (fractions / np.maximum(lengths, 1))
             trial = self.differentiate_densities(candidate, trial_points + offsets)
@@ -120,13 +127,10 @@ def create_posteriors(model: Model, design: Design) -> Posteriors:
 def factor_precisions(precisions: Array) -> Array:
     """Return shape (2, n, K, K), the results of `build_factor_program`."""
     row_count, size, _ = precisions.shape
-    inputs = np.zeros((1, size * size, max(row_count, LANE_COUNT)))
-    inputs[0, :, :row_count] = precisions.reshape(row_count, -1).T
+    inputs = precisions.reshape(1, row_count, -1).mT
     empty, trip_ranges = np.empty((1, 0)), np.zeros((1, 2), np.int64)
-    results = run_program(build_factor_program(size), empty, inputs, empty, trip_ranges)
-    return np.ascontiguousarray(
-        results[0, :, :row_count].reshape(2, size, size, -1).transpose(0, 3, 1, 2)
-    )
+    results = build_factor_program(size).run_columns(empty, inputs, empty, trip_ranges)
+    return np.ascontiguousarray(results[0].reshape(2, size, size, -1).transpose(0, 3, 1, 2))
 
 
 def _compute_log_priors(points: Array) -> Array:

@@ -6,7 +6,7 @@ the ratio of the two likelihoods is the anchor's posterior mean of the ratio of 
 Control variates from the gradients at all the draws cancel most of the subsample's error.
 
 In shapes, n counts residents, K random coefficients, P parameters, R draws, S those of the
-subsample and L probes.
+subsample, L probes and F the changes of a probe.
 """
 
 from typing import NamedTuple
@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.likelihood.generic.pairs import Pairs, find_pairs
 from choiceledger.likelihood.generic.posteriors import Posteriors
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.formulas import Array, apply_to_parameters, compute_softmax
@@ -40,6 +41,7 @@ class Probes(NamedTuple):
     rows: NDArray[np.int64]
     columns: NDArray[np.int64]
     is_shifting: NDArray[np.bool]
+    pairs: Pairs
 
 
 class Sample(NamedTuple):
@@ -62,7 +64,41 @@ class Sample(NamedTuple):
     cross_derivatives: Array
 
 
-def describe_probes(model: Model, anchor: Array, candidates: Array) -> Probes:
+class _Control(NamedTuple):
+    """A control variate, as a quadratic function of a probe's changes c.
+
+    It is slopes @ c + weights @ (vectors @ c) ** 2 + c[-M:] @ matrices @ c. The shapes are
+    (n, 1, F), (n, V, F), (n, 1, V) and (n, M, F), and V + M is far below F if the draws are few.
+    """
+
+    slopes: Array
+    vectors: Array
+    weights: Array
+    matrices: Array
+
+    def compute_values(self, changes: Array) -> Array:
+        """Return shape (n, 1, L)."""
+        last_changes = changes[len(changes) - self.matrices.shape[1] :]
+        values = _apply_changes(self.slopes, changes)
+        values += self.weights @ np.square(_apply_changes(self.vectors, changes))
+        values[:, 0] += np.einsum(
+            "nml,ml->nl", _apply_changes(self.matrices, changes), last_changes
+        )
+        return values
+
+    def compute_gradients(self, changes: Array) -> Array:
+        """Return shape (n, L, F)."""
+        start = len(changes) - self.matrices.shape[1]
+        products = 2 * self.weights.mT * _apply_changes(self.vectors, changes)
+        gradients: Array = products.mT @ self.vectors + self.slopes
+        gradients += changes[start:].T @ self.matrices
+        gradients[..., start:] += _apply_changes(self.matrices, changes).mT
+        return gradients
+
+
+def describe_probes(model: Model, candidates: Array, index: int) -> Probes:
+    """The anchor is at index. A Hessian's axes follow it."""
+    anchor, candidates = candidates[index], np.delete(candidates, index, axis=0)
     moments = compute_normal_moments(model, np.vstack([anchor, candidates]))
     scales = np.linalg.norm(moments[0, :, 1:], axis=1, keepdims=True)
     scales[scales == 0] = 1
@@ -73,8 +109,9 @@ def describe_probes(model: Model, anchor: Array, candidates: Array) -> Probes:
     changes = np.clip(changes[:, rows, columns], -_MAX_CHANGE, _MAX_CHANGE)
     random_names = [x.name for item in model.random_coefficients for x in item.parameters]
     is_shifting = ~np.isin(model.parameter_names, random_names)
+    changes = np.vstack([(candidates - anchor).T, changes.T])
     return Probes(
-        candidates, np.vstack([(candidates - anchor).T, changes.T]), rows, columns, is_shifting
+        candidates, changes, rows, columns, is_shifting, find_pairs(anchor, changes, index)
     )
 
 
@@ -91,19 +128,31 @@ def compute_differences(
     factors[:, probes.columns == 0] = 1
 
     selection, log_shares = _select_subsample(sample, size, uniforms)
-    points = selection @ sample.points.mT
-    moved = np.repeat(velocities[:, np.newaxis], points.shape[1], axis=1)
-    moved[..., shifts.shape[2] :] *= (selection @ factors.mT)[:, :, np.newaxis]
-    moved = _apply_changes(moved, probes.changes) + points[..., np.newaxis]
-    log_ratios = posteriors.evaluate_densities(probes.candidates, moved)
-    log_ratios -= selection @ sample.values[:, 0, :, np.newaxis] - log_shares[..., np.newaxis]
-
     shares = apply_to_parameters("exp", log_shares)[:, np.newaxis]
     excesses = sample.weights[:, np.newaxis] - shares @ selection
-    differences = compute_softmax(log_ratios, axis=1)[1]
-    differences += _correct_cumulants(probes, sample, velocities, factors, excesses)
-    differences += _correct_motion(probes, sample, velocities, factors, excesses)
-    return differences
+    control = _create_cumulant_control(probes, sample, velocities, factors, excesses)
+    _add_motion_control(control, probes, sample, velocities, factors, excesses)
+
+    # The pairs follow from the other probes.
+    pairs, count = probes.pairs, len(probes.pairs.evaluated)
+    indexes = np.concatenate([pairs.evaluated, pairs.doubled])
+    changes, candidates = probes.changes[:, indexes], probes.candidates[indexes]
+    motions = np.repeat(velocities[:, np.newaxis], size, axis=1)
+    motions[..., shifts.shape[2] :] *= (selection @ factors.mT)[:, :, np.newaxis]
+    points = _apply_changes(motions, changes) + (selection @ sample.points.mT)[..., np.newaxis]
+    offsets = log_shares[..., np.newaxis] - selection @ sample.values[:, 0, :, np.newaxis]
+    offsets = offsets + control.compute_values(changes)
+    log_ratios = posteriors.evaluate_densities(candidates[:count], points[..., :count])
+    if len(pairs.doubled):
+        values = posteriors.differentiate_densities(candidates[count:], points[..., count:])
+        gradients = values[:, :, 1 : 1 + points.shape[2]].mT @ motions
+        gradients[..., : shifts.shape[2]] += values[:, :, 1 + points.shape[2] :].mT
+        gradients += control.compute_gradients(changes[:, count:])[:, np.newaxis]
+        log_ratios = np.concatenate([log_ratios, values[:, :, 0]], axis=2) + offsets
+        log_ratios = pairs.assemble_values(log_ratios, gradients)
+    else:
+        log_ratios += offsets
+    return log_ratios[:, 0] if size == 1 else compute_softmax(log_ratios, axis=1)[1]
 
 
 def _select_subsample(sample: Sample, size: int, uniforms: Array) -> tuple[Array, Array]:
@@ -127,38 +176,49 @@ def _select_subsample(sample: Sample, size: int, uniforms: Array) -> tuple[Array
     return selection, logarithms.reshape(row_count, size)
 
 
-def _correct_cumulants(
+def _create_cumulant_control(
     probes: Probes, sample: Sample, velocities: Array, factors: Array, excesses: Array
-) -> Array:
+) -> _Control:
     """Return the mean plus half the variance of the draws' log-ratios, to the first order, over all
     draws minus over the subsample. excesses (n, 1, R) are the differences of those two weights."""
-    size, count, changes = sample.points.shape[1], len(probes.is_shifting), probes.changes
-    scores = velocities.mT @ sample.values[:, 1 : 1 + size]
-    scores[:, :count] += sample.values[:, 1 + size :]
-    scores[:, count:] *= factors
-    if scores.shape[2] <= len(changes):
-        log_ratios = _apply_changes(scores.mT, changes)
-        squares = (excesses @ np.square(log_ratios))[:, 0]
-    else:
-        products = _apply_changes((scores * excesses) @ scores.mT, changes)
-        squares = np.einsum("nfl,fl->nl", products, changes)
-    weights = np.concatenate([sample.weights[:, np.newaxis], excesses], axis=1)
-    means, gaps = _apply_changes(weights @ scores.mT, changes).swapaxes(0, 1)
-    corrections: Array = gaps + squares / 2 - gaps * (means - gaps / 2)
-    return corrections
+    size, count = sample.points.shape[1], len(probes.is_shifting)
+    scores = sample.values[:, 1 : 1 + size].mT @ velocities
+    scores[..., :count] += sample.values[:, 1 + size :].mT
+    scores[..., count:] *= factors.mT
+    gaps = excesses @ scores
+    scores = np.concatenate([scores - sample.weights[:, np.newaxis] @ scores, gaps], axis=1)
+    weights = np.concatenate([excesses, np.ones_like(excesses[..., :1])], axis=2) / 2
+    if scores.shape[1] <= scores.shape[2]:
+        return _Control(
+            gaps,
+            scores,
+            weights,
+            np.zeros_like(scores, shape=(len(gaps), len(probes.rows), gaps.shape[2])),
+        )
+    return _Control(gaps, scores[:, :0], weights[..., :0], (scores.mT * weights) @ scores)
 
 
-def _correct_motion(
-    probes: Probes, sample: Sample, velocities: Array, factors: Array, excesses: Array
-) -> Array:
-    """Return the logarithm of the map's determinant, to the second order.
+def _add_motion_control(
+    control: _Control,
+    probes: Probes,
+    sample: Sample,
+    velocities: Array,
+    factors: Array,
+    excesses: Array,
+) -> None:
+    """Add the logarithm of the map's determinant, to the second order.
 
     Add a control variate for the second order of the log-ratios, which is exact if the likelihood
     of the random coefficients is normal.
     """
     size, count = sample.points.shape[1], len(probes.is_shifting)
     draw_velocities = velocities[:, probes.columns - 1] * (probes.columns > 0)[:, np.newaxis]
-    gradients = (sample.values[:, 1 : 1 + size] + sample.points) * excesses
+    # A long diary's gradients are large, and so is the error of their mean over all the draws.
+    # Stein's identity gives that error: the posterior's gradient has the mean 0, and -I with z.
+    gradients, contractions = sample.values[:, 1 : 1 + size], sample.covariances - np.eye(size)
+    errors = contractions @ (gradients * sample.weights[:, np.newaxis])
+    gradients = (gradients + sample.points) * excesses + errors
+    moments = gradients @ factors.mT + contractions[..., probes.columns - 1] * (probes.columns > 0)
     weighted = factors * excesses
     # The quadratic form of the entries' changes and all changes.
     matrices, slopes = velocities[:, probes.rows], draw_velocities[..., count:]
@@ -167,10 +227,9 @@ def _correct_motion(
         draw_velocities[..., :count] * gradients.sum(axis=2)[:, probes.rows, None]
     )
     matrices[..., count:] *= weighted @ factors.mT / 2
-    matrices[..., count:] += slopes * ((gradients @ factors.mT)[:, probes.rows] - slopes.mT / 2)
-    values = _apply_changes(matrices, probes.changes) + np.einsum("nee->ne", slopes)[..., None]
-    corrections: Array = np.einsum("nel,el->nl", values, probes.changes[count:])
-    return corrections
+    matrices[..., count:] += slopes * (moments[:, probes.rows] - slopes.mT / 2)
+    control.slopes[:, 0, count:] += np.einsum("nee->ne", slopes)
+    control.matrices[:, control.matrices.shape[1] - len(probes.rows) :] += matrices
 
 
 def _apply_changes(values: Array, changes: Array) -> Array:

@@ -4,14 +4,13 @@ They are functions of z, one independent standard normal for each of the K rando
 which the inputs hold. They read the rows of `stack_features`.
 """
 
-from collections.abc import Sequence
 from functools import cache, lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
 
 from choiceledger.base.fixed_costs import count_as_fixed_cost
-from choiceledger.likelihood.generic.assembly import Program, assemble_program
+from choiceledger.likelihood.generic.compiler import Program
 from choiceledger.model.data.columns import evaluate_constant
 from choiceledger.model.data.design import Design, build_terms
 from choiceledger.model.data.interruptions import iterate_trip_chunks
@@ -24,7 +23,7 @@ from choiceledger.model.structure import Model
 
 
 def stack_features(model: Model, design: Design) -> Array:
-    """Return a row for each trip, and one for an unusable trip.
+    """Return a row for each trip.
 
     A row has the design's features, an offset of each utility for its availability, and for each
     of `list_groups` the trip's relative weight if the group has its choice. The last is negated.
@@ -35,46 +34,38 @@ def stack_features(model: Model, design: Design) -> Array:
     signs = np.array([[index in group for group in groups] for index in indexes], np.float64)
     signs[:, -1] = -1
     first_offset, first_weight = len(design.features), len(design.features) + len(indexes)
-    rows = np.zeros((len(design.chosen) + 1, first_weight + len(groups)))
+    rows = np.zeros((len(design.chosen), first_weight + len(groups)))
     for trips in iterate_trip_chunks(len(design.chosen)):
         rows[trips, :first_offset] = design.features.T[trips]
-    rows[:-1, first_offset:first_weight] = (
+    rows[:, first_offset:first_weight] = (
         ~(design.available & design.is_usable).T * UNAVAILABLE_UTILITY
     )
     is_chosen = (design.chosen == indexes[:, np.newaxis]) & design.is_usable
-    rows[:-1, first_weight:] = is_chosen.T @ signs
+    rows[:, first_weight:] = is_chosen.T @ signs
     if design.relative_weights is not None:
-        rows[:-1, first_weight:] *= design.relative_weights[:, np.newaxis]
-    rows[-1, first_offset:first_weight] = UNAVAILABLE_UTILITY
+        rows[:, first_weight:] *= design.relative_weights[:, np.newaxis]
     return rows
 
 
 class Programs(NamedTuple):
-    """Each reads one point from its inputs, except that pair reads two.
+    """Each reads one point from its inputs.
 
     Attributes:
         value: its result is the log-likelihood.
-        pair: the log-likelihoods at both points, which share the terms that are not random.
         gradient: the log-likelihood, and its derivatives by z and by the parameters.
     """
 
     value: Program
-    pair: Program
     gradient: Program
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=32)
 @count_as_fixed_cost()
 def build_programs(model: Model) -> Programs:
-    builder = _TermBuilder(model, Graph(is_differentiable=False))
-    terms = [builder.compute_term(builder.load_point(index)) for index in range(2)]
-    totals = [builder.graph.sum_over_trips(term) for term in terms]
-    value, pair = (assemble_program(builder.graph, item) for item in (totals[:1], totals))
     builder = _TermBuilder(model, graph := Graph())
-    term = builder.compute_term(point := builder.load_point(0))
-    results = [graph.sum_over_trips(term)]
-    results += graph.differentiate_sum(term, [*point, *builder.parameters])
-    return Programs(value, pair, assemble_program(graph, results))
+    total, size = graph.sum_over_trips(term := builder.compute_term()), len(builder.point)
+    gradient = graph.differentiate_sum(term, [*builder.point, *builder.parameters])
+    return Programs(Program(graph, [total], size), Program(graph, [total, *gradient], size))
 
 
 @cache
@@ -96,7 +87,7 @@ def build_factor_program(size: int) -> Program:
         factor[k:, k] = [root, *(item * inverse[k, k] for item in column[1:])]
         for j in range(k):
             inverse[k, j] = 0.0 - (factor[k, j:k] @ inverse[j:k, j]) * inverse[k, k]
-    return assemble_program(graph, [*factor.flat, *inverse.flat])
+    return Program(graph, [*factor.flat, *inverse.flat], size * size)
 
 
 class _TermBuilder:
@@ -105,6 +96,8 @@ class _TermBuilder:
         self.parameters = [
             self.graph.load_input(Opcode.LOAD_PARAMETER, i) for i in range(len(model.parameters))
         ]
+        size = len(model.random_coefficients)
+        self.point = [self.graph.load_input(Opcode.LOAD_INPUT, index) for index in range(size)]
         terms = build_terms(model)
         self._feature_count = len(terms.expressions)
         # One expression can have several features, each valid only where its own users are
@@ -112,14 +105,12 @@ class _TermBuilder:
         pairs = zip(terms.alternatives.tolist(), terms.features.tolist(), strict=True)
         self._feature_indexes = {(j, terms.expressions[index]): index for j, index in pairs}
 
-    def load_point(self, index: int) -> list[Value]:
-        size = len(self._model.random_coefficients)
-        return [self.graph.load_input(Opcode.LOAD_INPUT, index * size + k) for k in range(size)]
-
-    def compute_term(self, point: Sequence[Value]) -> Operand:
+    def compute_term(self) -> Operand:
         """Return one trip's weighted log-probability of its choice."""
         model, apply = self._model, self.graph.apply_operator
-        normals = {item.name: z for item, z in zip(model.random_coefficients, point, strict=True)}
+        normals = {
+            item.name: z for item, z in zip(model.random_coefficients, self.point, strict=True)
+        }
         coefficients = compute_coefficients(
             apply, model, model.name_values(self.parameters), normals
         )
@@ -132,11 +123,9 @@ class _TermBuilder:
         )
 
     def _compute_utility(self, index: int, coefficients: dict[str, Operand]) -> Value:
-        """Terms without a random coefficient are added first, so that points share their sum."""
         apply, terms = self.graph.apply_operator, self._model.alternatives[index].utility
-        random_names = {item.name for item in self._model.random_coefficients}
         utility = offset = self.graph.load_input(Opcode.LOAD_FEATURE, self._feature_count + index)
-        for name in sorted(filter(None, terms), key=random_names.__contains__):
+        for name in filter(None, terms):
             utility += coefficients[name] * self._load_feature(index, terms[name])
         if None in terms:
             # An unavailable alternative's features are zero, where the term may be undefined.

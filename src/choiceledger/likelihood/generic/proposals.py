@@ -7,8 +7,8 @@ integral. In shapes, n counts residents, K random coefficients and P parameters.
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.likelihood.generic.interpreter import flush_subnormals
 from choiceledger.likelihood.generic.posteriors import Mode, Posteriors, factor_precisions
+from choiceledger.likelihood.subnormals import flush_subnormals
 from choiceledger.model.formulas import Array
 from choiceledger.model.structure import Model
 

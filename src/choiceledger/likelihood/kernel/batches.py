@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.likelihood.compilation import compile_cached
-from choiceledger.likelihood.generic.interpreter import flush_subnormals
 from choiceledger.likelihood.kernel.anchors import evaluate_probes
 from choiceledger.likelihood.kernel.arrays import (
     Arena,
@@ -50,6 +49,7 @@ from choiceledger.likelihood.kernel.simd import (
     sum_lane_groups,
 )
 from choiceledger.likelihood.kernel.trip_sums import CHUNK_TRIP_COUNT
+from choiceledger.likelihood.subnormals import flush_subnormals
 
 
 class SamplingPlan(NamedTuple):

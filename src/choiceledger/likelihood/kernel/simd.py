@@ -19,8 +19,8 @@ from numba.core.codegen import get_host_cpu_features
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
 # These are the features in the cache's key. NUMBA_CPU_NAME=generic makes them an empty string.
-_CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
-HAS_AVX512 = "+avx512f" in _CPU_FEATURES
+CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+HAS_AVX512 = "+avx512f" in CPU_FEATURES
 LANE_COUNT = 16 if HAS_AVX512 else 8
 # The square of this many vectors fits in the registers.
 TILE_SIZE = 4 if HAS_AVX512 else 3

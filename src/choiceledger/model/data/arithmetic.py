@@ -73,9 +73,11 @@ def _compute_exponential(values: Array) -> Array:
     return mark_missing(np.exp(clip_values(values, -_MAX_EXPONENT, _MAX_EXPONENT)), values)
 
 
-def _add_logarithms(left: Array, right: Array) -> Array:
-    ratios = _compute_exponential(-np.abs(left - right))
-    return np.maximum(left, right) + _compute_logarithm(1 + ratios)
+def _add_logarithms(total: Array, *others: Array) -> Array:
+    for other in others:
+        ratios = _compute_exponential(-np.abs(total - other))
+        total = np.maximum(total, other) + _compute_logarithm(1 + ratios)
+    return total
 
 
 def _compute_power(bases: Array, exponents: Array) -> Array:

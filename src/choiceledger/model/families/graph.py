@@ -4,11 +4,11 @@ Equal operations are recorded once, and each belongs to the outermost loop that 
 There is no branch, so the work cannot depend on a diary's values.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from enum import IntEnum, auto
+from functools import partial, reduce
 from typing import Any, NamedTuple
 
 # A number, an array or a `Value`.
@@ -16,56 +16,41 @@ Operand = Any
 # `Graph.apply_operator` for symbolic values, or `arithmetic.apply_operator` for arrays.
 Apply = Callable[..., Operand]
 
-# Below this argument, five terms of the series of expm1(x) / x are exact to 1e-13.
-_MAX_SERIES_ARGUMENT = 0.01
+# Below this Box-Cox exponent, the quotient's derivative would lose over half of its digits.
+_MIN_EXPONENT = 1e-7
 _MIN_DIVISOR = 1e-60
 
 
 class Opcode(IntEnum):
-    """An instruction writes one register from the registers a, b and c, or from input number i."""
+    """An operation on the operands a, b and c, or a load of the input with a given index."""
 
     ADD = auto()
     SUBTRACT = auto()
     MULTIPLY = auto()
     DIVIDE = auto()
     MAXIMUM = auto()
+    SHIFT = auto()  # The maximum, where it cancels out of the result. It has no derivative.
     SQRT = auto()
-    EXP_DIFFERENCE = auto()  # exp(a - b)
-    EXPM1 = auto()  # exp(a) - 1, with the relative precision of a. It has no derivative.
+    EXP = auto()
+    EXP_NEGATIVE = auto()  # exp(a), for an a of at most 0.
+    EXPM1 = auto()  # exp(a) - 1, with the relative precision of a.
     LOG = auto()
-    LOGADDEXP = auto()  # log(exp(a) + exp(b))
     SELECT = auto()  # b if a > 0, else c
-    CLEAR = auto()
+    SUM_OVER_TRIPS = auto()  # It runs for each trip, and its result is available afterwards.
     LOAD_CONSTANT = auto()
     LOAD_PARAMETER = auto()
     LOAD_INPUT = auto()
     LOAD_FEATURE = auto()
-    # Only in a graph. It becomes an addition of b whose target is a.
-    ACCUMULATE = auto()
-    # Only in a program.
-    MULTIPLY_ADD = auto()  # a * b + c
-    MULTIPLY_FEATURE = auto()  # a * feature i
-    MULTIPLY_FEATURE_ADD = auto()  # a * feature i + b
-    # The same, with the result of the previous instruction as b. That result is never stored.
-    CONTINUE_SUM = auto()
 
 
 class Stage(IntEnum):
-    """When an instruction runs: once for all rows, or for each row or trip."""
+    """When an operation on one row runs."""
 
-    CALL = 0
-    BEFORE_TRIPS = 1
-    TRIP = 2
-    AFTER_TRIPS = 3
+    BEFORE_TRIPS = auto()
+    TRIP = auto()
+    AFTER_TRIPS = auto()
 
 
-_INPUT_STAGES = {
-    Opcode.LOAD_CONSTANT: Stage.CALL,
-    Opcode.LOAD_PARAMETER: Stage.CALL,
-    Opcode.LOAD_INPUT: Stage.BEFORE_TRIPS,
-    Opcode.CLEAR: Stage.BEFORE_TRIPS,
-    Opcode.LOAD_FEATURE: Stage.TRIP,
-}
 _PARTIAL_FUNCTIONS = Opcode.DIVIDE, Opcode.LOG, Opcode.SQRT
 
 
@@ -106,19 +91,16 @@ class Value:
 
 
 class Graph:
-    """constants maps each number to its input index.
+    """constants maps each number to its input index."""
 
-    Without is_differentiable, it records cheaper formulas whose derivatives would be inaccurate.
-    """
-
-    def __init__(self, is_differentiable: bool = True) -> None:
-        self._is_differentiable = is_differentiable
+    def __init__(self) -> None:
         self.nodes: list[Node] = []
         self.constants: dict[float, int] = {}
         self._indexes: dict[Node, int] = {}
 
     def load_input(self, opcode: Opcode, input_index: int) -> Value:
-        return self._add_node(Node(opcode, _INPUT_STAGES[opcode], (), input_index))
+        stage = Stage.TRIP if opcode == Opcode.LOAD_FEATURE else Stage.BEFORE_TRIPS
+        return self._add_node(Node(opcode, stage, (), input_index))
 
     def apply_operator(self, operator: str, *operands: Operand) -> Value:
         """operator is that of an `Operation`, or the name of an `Opcode` in lower case."""
@@ -127,8 +109,8 @@ class Graph:
             return self._expand_power(values[0], operands[1])
         if operator == "boxcox":
             return self._expand_box_cox(*values)
-        if operator == "exp":
-            return self.apply_operator("exp_difference", values[0], 0.0)
+        if operator == "logaddexp":
+            return self._expand_logsum(values)
         indexes, stage = tuple(item.index for item in values), max(item.stage for item in values)
         return self._add_node(Node(Opcode[operator.upper()], stage, indexes))
 
@@ -139,19 +121,34 @@ class Graph:
         return self.load_input(Opcode.LOAD_CONSTANT, input_index)
 
     def sum_over_trips(self, operand: Operand) -> Value:
-        value = self.convert_operand(operand)
-        total = self.load_input(Opcode.CLEAR, value.index)
-        self._add_node(Node(Opcode.ACCUMULATE, Stage.TRIP, (total.index, value.index)))
-        return replace(total, stage=Stage.AFTER_TRIPS)
+        node = Node(Opcode.SUM_OVER_TRIPS, Stage.TRIP, (self.convert_operand(operand).index,))
+        return replace(self._add_node(node), stage=Stage.AFTER_TRIPS)
+
+    def list_dependencies(self, indexes: Sequence[int]) -> list[int]:
+        """Return indexes and their nodes' dependencies, each just before its first use."""
+        order, pending = dict[int, None](), list(reversed(indexes))
+        while pending:
+            if missing := [x for x in self.nodes[pending[-1]].operands if x not in order]:
+                pending.append(missing[0])
+            else:
+                order[pending.pop()] = None
+        return list(order)
 
     def differentiate_sum(self, term: Value, variables: Sequence[Value]) -> list[Operand]:
         """Return the derivatives of the sum of term over the trips, in reverse mode."""
         nodes, varying = self.nodes[: term.index + 1], {item.index for item in variables}
         for index, node in enumerate(nodes):
-            if not varying.isdisjoint(node.operands):
+            if node.opcode != Opcode.SHIFT and not varying.isdisjoint(node.operands):
                 varying.add(index)
         # An unavailable alternative's term may be undefined, and 0 times NaN is NaN.
-        has_undefined = any(x.opcode in _PARTIAL_FUNCTIONS and x.stage == Stage.TRIP for x in nodes)
+        selected = [
+            x.operands[1] for x in nodes if x.opcode == Opcode.SELECT and x.stage == Stage.TRIP
+        ]
+        guarded = {x: nodes[x] for x in self.list_dependencies(selected)}
+        if not any(
+            x.opcode in _PARTIAL_FUNCTIONS and x.stage == Stage.TRIP for x in guarded.values()
+        ):
+            guarded.clear()
         adjoints: defaultdict[int, Operand] = defaultdict(float, {term.index: 1.0})
         trip_adjoints: defaultdict[int, Operand] = defaultdict(float)
         for index, node in reversed(list(enumerate(nodes))):
@@ -165,7 +162,7 @@ class Graph:
                     continue
                 if node.stage != Stage.TRIP or nodes[operand].stage == Stage.TRIP:
                     adjoints[operand] += part
-                elif has_undefined:
+                elif index in guarded:
                     trip_adjoints[operand] += self.apply_operator(
                         "select", part * part + 1, part, 0
                     )
@@ -190,15 +187,28 @@ class Graph:
                 return (part := apply("select", a - b, adjoint, 0.0)), adjoint - part
             case (Opcode.SQRT,):
                 return (0.5 * adjoint / apply("maximum", result, _MIN_DIVISOR),)
-            case Opcode.EXP_DIFFERENCE, _:
-                return (part := adjoint * result), 0.0 - part
+            case (Opcode.EXP | Opcode.EXP_NEGATIVE,):
+                return (adjoint * result,)
+            case (Opcode.EXPM1,):
+                return (adjoint * result + adjoint,)
             case (Opcode.LOG,):
                 return (adjoint / a,)
-            case Opcode.LOGADDEXP, _:
-                return (part := adjoint * apply("exp_difference", a, result)), adjoint - part
             case Opcode.SELECT, _, _:
                 return 0.0, apply("select", a, adjoint, 0.0), apply("select", a, 0.0, adjoint)
         raise AssertionError(f"{node.opcode!r} has no derivative")
+
+    def _expand_logsum(self, values: Sequence[Value]) -> Value:
+        if len(values) == 1:
+            return values[0]
+        if len(values) == 2:  # One of the two exponentials would be 1.
+            difference = values[0] - values[1]
+            ratio = self.apply_operator(
+                "exp_negative", 0.0 - self.apply_operator("maximum", difference, 0.0 - difference)
+            )
+            return self.apply_operator("maximum", *values) + self.apply_operator("log", ratio + 1.0)
+        peak = reduce(partial(self.apply_operator, "shift"), values)
+        terms = (self.apply_operator("exp_negative", value - peak) for value in values)
+        return peak + self.apply_operator("log", sum(terms))
 
     def _expand_power(self, base: Value, exponent: Operand) -> Value:
         """A constant integer exponent allows a negative base. Any other power of 0 is 0."""
@@ -214,17 +224,12 @@ class Graph:
         return result if exponent >= 0 else 1.0 / result
 
     def _expand_box_cox(self, logarithm: Value, exponent: Value) -> Value:
-        is_nonzero = exponent * exponent - _MIN_DIVISOR
-        if not self._is_differentiable:
-            divisor = self.apply_operator("select", is_nonzero, exponent, math.sqrt(_MIN_DIVISOR))
-            return self.apply_operator("expm1", logarithm * divisor) * (1.0 / divisor)
-        argument, series = logarithm * exponent, self.convert_operand(1 / math.factorial(5))
-        for order in (4, 3, 2, 1):
-            series = series * argument + 1 / math.factorial(order)
-        divisor = self.apply_operator("select", is_nonzero, exponent, 1.0)
-        quotient = (self.apply_operator("exp", argument) - 1.0) * (1.0 / divisor)
-        margin = _MAX_SERIES_ARGUMENT**2 - argument * argument
-        return self.apply_operator("select", margin, logarithm * series, quotient)
+        """Near an exponent of 0, continue the quotient along its tangent."""
+        margin = exponent * exponent - _MIN_EXPONENT**2
+        divisor = self.apply_operator("select", margin, exponent, _MIN_EXPONENT)
+        distance = self.apply_operator("select", margin, 0.0, exponent - _MIN_EXPONENT)
+        quotient = self.apply_operator("expm1", logarithm * divisor) * (1.0 / divisor)
+        return quotient + logarithm * logarithm * (0.5 * distance)
 
     def _add_node(self, node: Node) -> Value:
         if node not in self._indexes:

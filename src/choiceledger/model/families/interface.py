@@ -5,7 +5,6 @@ docs/families.md explains how to add one.
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial, reduce
 from typing import TYPE_CHECKING, ClassVar, Literal
 
 from choiceledger.model.families.graph import Apply, Operand
@@ -88,4 +87,4 @@ LOGIT = ModelFamily()
 
 
 def compute_logsum(apply: Apply, values: Sequence[Operand]) -> Operand:
-    return reduce(partial(apply, "logaddexp"), values)
+    return apply("logaddexp", *values)
