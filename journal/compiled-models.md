@@ -89,7 +89,7 @@ for any path from a vector to a flag, an integer or a call. On the values of `be
 | Mixed, willingness to pay | 10.6, 14.3 | 2.4, 2.7 | 2.2, 2.3 |
 | Mixed, Box-Cox | 27.9, 31.2 | 4.8, 5.0 | 3.1, 3.5 |
 
-The two columns replay different recordings of the fits. In a run at a load of 73, the three middle mixed models took 2.6 to 2.9 times, and at worst 3.3.
+On 1,200 residents the mixed models without Box-Cox took 2.0 to 2.4 times. The two columns replay different recordings of the fits. In a run at a load of 73, the three middle mixed models took 2.6 to 2.9 times, and at worst 3.3.
 
 ## A long diary's Hessian
 
