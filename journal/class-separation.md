@@ -39,11 +39,13 @@ The cases are those of `benchmarks/accuracy/class_separation.py`. The tuning use
 
 ## On fresh seeds
 
-| 200 cases from seed 4,600,000 | Would fail | Would converge |
+| 200 cases from seed 4,600,000; 200 from 4,700,000, after later changes of the search | Would fail | Would converge |
 |---|---|---|
-| Stopped within a tenth of the budget | 111 | 5 |
-| Stopped after the search | 13 | 1 |
-| Not stopped | 11 | 59 |
+| Stopped within a tenth of the budget | 111; 116 | 5; 3 |
+| Stopped after the search | 13; 9 | 1; 0 |
+| Not stopped | 11; 15 | 59; 57 |
+
+With eight other seeds for the noise, the second run's three false stops were stopped 4, 1 and 3 times, and would have converged 3, 7 and 5 times.
 
 ## What no test can do
 
