@@ -35,6 +35,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [newton-search](newton-search.md) | A Hessian with every move halves the rounds of a search, for a third of its budget |
 | [nest-coordinates](nest-coordinates.md) | Clipping hid the curvature along a nest's ridge. With curved axes, London's nest converges in 92 of 100 fits |
 | [null-variances](null-variances.md) | The tail of one small variance set the noise of the whole Hessian. Its axis now stays short |
+| [fewer-queries](fewer-queries.md) | Far from the optimum, the deviations' cross terms made Newton's method creep. Without them, a search takes 4 rounds |
 | [rare-choices](rare-choices.md) | Noise took a rare choice's coefficient to where clipping hid its residents. Moves now revert toward zero, and its axis stays short |
 | [nonlinear-charts](nonlinear-charts.md) | Charts on synthetic reference trips replaced a transform for each formula. Terms with two inner parameters converge; a negative power of a distance lost |
 | [equivalent-solutions](equivalent-solutions.md) | `fit` and `pooled` report the same one of a curve and its mirror image, found numerically and ordered by the model file alone |

@@ -56,9 +56,19 @@ class Tuning:
     # at least that curvature, which is nearly a long diary's.
     min_variance_noise: float = 0.004
     variance_floor: float = 0.4
+    # Up to this many parameters a Hessian has at most 3 iterations, so a fit need not avoid one.
+    small_model_size: int = 16
     # The search ends below this condition number (before noise) and root mean square whitened step.
+    # The second applies to a larger model, whose extreme eigenvalues are farther apart.
     max_condition_number: float = 2.0
+    large_condition_number: float = 2.6
     search_tolerance: float = 0.1
+    # That step's limit if the Hessian and the gradient are precise.
+    regular_distance: float = 0.04
+    # After a longer move, a Hessian's standard deviations are decoupled (journal/fewer-queries.md).
+    far_distance: float = 0.15
+    # A search's score or Hessian may always cost what raises the estimate's variance by this much.
+    search_variance_fraction: float = 0.001
 
     # The noise of the gradient after a move, over that move's length.
     move_noise_ratio: float = 0.05

@@ -85,7 +85,7 @@ def allocate_round(
         and hessian.values[-1] < TUNING.max_condition_number * hessian.values[0]
     )
     # Outer products are shrunk toward their basis, and a heavy tail hides part of them.
-    values = estimate_matrix(last.releases["score_outer_product"], trusts_basis=True).values
+    values = estimate_matrix(derivatives.product_releases[-1], trusts_basis=True).values
     is_whitened = values[-1] < TUNING.max_condition_number * values[0]
     needs_products = derivatives.score.relative_cap > _HEAVY_TAIL_CAP or not is_whitened
     if is_within_tolerance and not needs_products:
@@ -104,7 +104,10 @@ def allocate_round(
     product_weight = max(fraction, needs_products * sampling_fraction)
     # The outer products' own noise spreads their eigenvalues.
     is_final = is_within_tolerance and values[-1] < TUNING.max_condition_number**2 * values[0]
-    return Allocation(fraction, TUNING.outer_product_fraction * product_weight, bool(is_final))
+    products = TUNING.outer_product_fraction * product_weight
+    if is_within_tolerance and len(values) > TUNING.small_model_size:
+        return Allocation(0.0, products + TUNING.min_hessian_fraction / 2, bool(is_final))
+    return Allocation(fraction, products, bool(is_final))
 
 
 def _lacks_information(derivatives: PooledDerivatives) -> bool:

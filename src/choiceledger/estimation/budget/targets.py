@@ -66,9 +66,7 @@ def estimate_non_private_errors(inference: Inference) -> FloatArray:
 
     An interval must allow for that excess, but it must not pass for a precision.
     """
-    releases = (
-        x.releases["score_outer_product"] for x in inference.derivatives.hessian_measurements
-    )
+    releases = inference.derivatives.product_releases
     variances = inference.sampling_errors**2
     noise = _EXCESS_NOISE_RATIO * variances * sum(x.noise[0] ** -2 for x in releases) ** -0.5
     excess = (variances - np.diag(inference.inverse_hessian)).clip(0)

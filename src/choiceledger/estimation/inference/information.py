@@ -77,8 +77,7 @@ def measure_information_ratios(
 def _compute_noise(inference: Inference) -> float:
     """Return the noise in an entry of the estimation's whitened outer products."""
     derivatives = inference.derivatives
-    releases = [item.releases["score_outer_product"] for item in derivatives.hessian_measurements]
-    noise = sum(item.noise[0] ** -2 for item in releases) ** -0.5
+    noise = sum(item.noise[0] ** -2 for item in derivatives.product_releases) ** -0.5
     return float(noise * derivatives.basis.score_scales.max() ** 2)
 
 

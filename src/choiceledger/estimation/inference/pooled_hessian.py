@@ -30,6 +30,7 @@ class PooledHessian:
         measurements: those whose Hessians were pooled.
         deviations: per measurement, its own Hessian minus the pooled one; zero if it has none.
         far_moment: the sum of the Hessian's detected layers beyond the second, times their knots.
+        product_releases: those that products pools, each along its own axes.
     """
 
     negative_hessian: MatrixEstimate
@@ -37,6 +38,7 @@ class PooledHessian:
     measurements: Sequence[Measurement]
     deviations: FloatArray
     far_moment: FloatArray
+    product_releases: Sequence[Release]
 
 
 def pool_hessians(
@@ -50,15 +52,18 @@ def pool_hessians(
     basis = measurements[-1].basis
     indices = [index for index, item in enumerate(measurements) if "hessian" in item.releases]
     indices = indices or [0]
-    selected, transforms = [measurements[index] for index in indices], transforms[indices]
+    selected, all_transforms = [measurements[index] for index in indices], transforms
+    transforms = transforms[indices]
     matrices = compute_sandwich_covariance(
         transforms, np.array([item.negative_hessian.floor_matrix() for item in selected])
     )
-    errors = third_derivative * np.linalg.norm(offsets[indices] / basis.score_scales, axis=1)
-    errors += TUNING.third_derivative * _measure_disagreements(selected, transforms, matrices)
+    errors = third_derivative * np.linalg.norm(offsets / basis.score_scales, axis=1)
+    errors[indices] += TUNING.third_derivative * _measure_disagreements(
+        selected, transforms, matrices
+    )
 
     releases = [item.hessian_release for item in selected]
-    release, weights = _pool_matrices(releases, transforms, errors)
+    release, weights = _pool_matrices(releases, transforms, errors[indices])
     pooled = estimate_matrix(release)
     hessian = _localize_hessian(scales, pooled, selected, weights, offsets[indices], basis)
     far = slice(2, pooled.layer_count)
@@ -66,11 +71,19 @@ def pool_hessians(
     deviations = np.zeros((len(measurements), *matrices.shape[1:]))
     deviations[indices] = matrices - hessian.floor_matrix()
 
-    transforms = transforms * [[item.basis.score_scales] for item in selected]
-    releases = [item.releases["score_outer_product"] for item in selected]
-    release, _ = _pool_matrices(releases, transforms / basis.score_scales[:, None], errors)
+    # A later round may measure the outer products alone, which needs no second differences.
+    indices += [
+        index
+        for index, item in enumerate(measurements)
+        if index > indices[0] and index not in indices and "score_outer_product" in item.releases
+    ]
+    indices.sort()
+    transforms = all_transforms[indices] * [[measurements[x].basis.score_scales] for x in indices]
+    releases = [measurements[index].releases["score_outer_product"] for index in indices]
+    transforms /= basis.score_scales[:, None]
+    release, _ = _pool_matrices(releases, transforms, errors[indices])
     products = estimate_matrix(release, trusts_basis=True)
-    return PooledHessian(hessian, products, selected, deviations, far_moment)
+    return PooledHessian(hessian, products, selected, deviations, far_moment, releases)
 
 
 def _measure_disagreements(

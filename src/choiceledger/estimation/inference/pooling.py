@@ -57,6 +57,7 @@ class PooledDerivatives:
     changed_share: float
     recent_changed_share: float
     hessian_measurements: Sequence[Measurement]
+    product_releases: Sequence[Release]
 
     def measure_curvature_loss(self, step: FloatArray, critical_z: float = 0.0) -> float:
         """Return the fall in the log of the curvature along step, from the first to the last.
@@ -170,6 +171,7 @@ def pool_measurements(
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,
         hessian_measurements=pooled_hessian.measurements,
+        product_releases=pooled_hessian.product_releases,
     )
 
 

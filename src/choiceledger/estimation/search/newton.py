@@ -18,6 +18,8 @@ MAX_AXIS_LENGTH = 1e4
 _JITTER = 1e-14
 # The curvature of a typical trip along its attribute's parameter, per squared unit.
 _TRIP_INFORMATION = 0.6
+# Along the logarithm of a variance, on which a long diary has the information 1 / 2.
+_MIN_VARIANCE_CURVATURE = 0.1
 # In units. A larger coefficient may saturate the probabilities, which only a long axis shows.
 _MAX_MODERATE_SIZE = 3.0
 
@@ -120,6 +122,23 @@ def compute_diagonal_ridge(
         floors - basis.compute_diagonal(matrix) * scales.units**2, MAX_AXIS_LENGTH**-2
     )
     return compute_sandwich_covariance(basis.axes.T / scales.units, np.diag(deficits))
+
+
+def decouple_variances(
+    scales: Scales, basis: WhiteningBasis, hessian: MatrixEstimate
+) -> MatrixEstimate:
+    """Return hessian without the entries that join a standard deviation to another parameter.
+
+    Far from the optimum those entries are mostly the other parameters' gradient, which makes the
+    Hessian indefinite. Their expected value is near 0 (journal/fewer-queries.md).
+    """
+    unit_steps = basis.convert_step(np.eye(len(basis.axes)))
+    matrix = compute_sandwich_covariance(unit_steps, hessian.compose_matrix(hessian.values))
+    is_variance = np.isin(range(len(matrix)), scales.coordinates.indices)
+    change = -matrix * (is_variance[:, None] | is_variance)
+    deficits = _MIN_VARIANCE_CURVATURE * scales.active_fraction - np.diag(matrix)
+    np.fill_diagonal(change, is_variance * deficits.clip(0))
+    return hessian.add_matrix(compute_sandwich_covariance(basis.axes.T, change))
 
 
 def whiten_axes(

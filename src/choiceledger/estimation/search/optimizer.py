@@ -13,10 +13,12 @@ import numpy as np
 
 from choiceledger.estimation.budget.funding import compute_hessian_fraction
 from choiceledger.estimation.budget.schedule import count_estimation_iterations
+from choiceledger.estimation.budget.targets import compute_noise_variance
 from choiceledger.estimation.inference.information import count_information_iterations
 from choiceledger.estimation.measurement.basis import (
     WhiteningBasis,
     create_hessian_block,
+    create_outer_product_block,
     create_score_block,
 )
 from choiceledger.estimation.measurement.matrices import transform_release
@@ -36,6 +38,11 @@ from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 # The simulation error of so few draws is still far below a search iteration's noise.
 _DRAW_COUNT = 8
 _TYPICAL_ROUND_COUNT = 6
+# Scores that vary more, as a plain logit's do on long diaries, differ much between directions.
+_MAX_ISOTROPIC_SCORE_SCALE = 1.7
+# On shorter diaries such scores come from outliers or saturated probabilities, which whitening
+# would hide. Nor is a standard deviation then independent of the other parameters.
+_LONG_DIARY_TRIP_COUNT = 15
 
 
 @dataclass(frozen=True)
@@ -87,14 +94,20 @@ def search_optimum(
         if surrogate and surrogate.is_worse(measurement):
             surrogate.add_measurement(measurement)
         else:
-            surrogate = Surrogate(scales, measurement, surrogate)
+            is_far = distance > TUNING.far_distance and scales.trip_count > _LONG_DIARY_TRIP_COUNT
+            is_far &= size > TUNING.small_model_size
+            surrogate = Surrogate(scales, measurement, surrogate, is_far)
         point, basis = surrogate.propose_point(), surrogate.basis
         distance = basis.measure_distance(point - surrogate.centre)
         is_short = _is_short(scales, basis, point - surrogate.centre) and surrogate.radii.max() == 1
         is_at_rest = is_short or not surrogate.has_drift
         if is_at_rest:
             scales = replace(scales, rough_lowest=np.zeros(size))
+        is_regular = errors.max() < TUNING.search_hessian_error * 3 / 4
+        is_regular &= surrogate.gradient_noise < TUNING.search_tolerance / 8
         has_arrived = is_at_rest and surrogate.is_whitened and surrogate.origin is measurement
+        # With little noise, one more round here saves several that wait for every node.
+        has_arrived &= is_preliminary or distance < TUNING.regular_distance or not is_regular
         is_exhausted = session.spent_fraction > max_share or not has_spare_iterations(session)
         # In a first basis that is far too short, every move is short.
         if is_preliminary and (has_arrived or is_exhausted or (is_short and round_index > 1)):
@@ -109,8 +122,6 @@ def search_optimum(
         return SearchResult(point, basis)
     transform = measurement.basis.convert_step(basis.axes.T)
     hessian = transform_release(measurement.releases["hessian"], transform)
-    is_regular = errors.max() < TUNING.search_hessian_error / 2
-    is_regular &= surrogate.gradient_noise < TUNING.search_tolerance / 8
     return SearchResult(point, basis, hessian, is_regular)
 
 
@@ -126,6 +137,10 @@ def _create_blocks(
     noise = TUNING.move_noise_ratio * min(distance, 1) + least_noise
     score_fraction = session.compute_budget_fraction(clip_norm, noise)
     hessian_fraction = compute_hessian_fraction(session, size, basis.hessian_norm)
+    # The less of the estimate's variance is noise, the less a search's spending widens it.
+    variance = compute_noise_variance(session, scales.active_fraction)
+    cheap_share = TUNING.search_variance_fraction * (1 + 1 / variance)
+    least_share = max(least_share, cheap_share * (size > TUNING.small_model_size))
     if distance < TUNING.search_tolerance:
         # This Hessian may be the last. If it can be precise, it then serves the estimation.
         last_share = hessian_fraction * TUNING.last_hessian_ratio
@@ -136,12 +151,16 @@ def _create_blocks(
     score_fraction, hessian_fraction = shares.tolist()
     scalar_fraction = TUNING.scalar_fraction * hessian_fraction
     hessian = create_hessian_block(basis, hessian_fraction)
-    return [
+    blocks = [
         create_score_block(size, score_fraction, scales.active_fraction),
         hessian,
         Block("hessian_norm", 1, 4 * hessian.first_knot, scalar_fraction),
         Block("score_squared_norm", 1, size / 4, scalar_fraction, SCALAR_LAYER_COUNT - 1),
     ]
+    is_anisotropic = basis.score_scales.max() > _MAX_ISOTROPIC_SCORE_SCALE
+    if is_anisotropic and scales.trip_count > _LONG_DIARY_TRIP_COUNT:
+        blocks.append(create_outer_product_block(basis, hessian_fraction))
+    return blocks
 
 
 def _fund_last_hessian(session: FitSession, block: Block, unit_cost: float) -> Block:

@@ -9,6 +9,7 @@ import scipy
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.measurement.matrices import (
     MatrixEstimate,
+    estimate_matrix,
     estimate_scalar,
 )
 from choiceledger.estimation.measurement.measurements import Measurement
@@ -18,6 +19,7 @@ from choiceledger.estimation.search.newton import (
     compute_step_penalty,
     compute_trusted_fraction,
     compute_whitening_ridge,
+    decouple_variances,
     scale_scores,
     solve_newton_step,
     whiten_axes,
@@ -25,6 +27,7 @@ from choiceledger.estimation.search.newton import (
 from choiceledger.estimation.search.scaling import Mask, Scales
 from choiceledger.estimation.search.shrinkage import shrink_eigenvalues, shrink_gradient
 from choiceledger.estimation.tuning import TUNING
+from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.radial_code import FloatArray
 
 # A search that stops too early costs more than a round that only noise has caused.
@@ -55,10 +58,18 @@ class Surrogate:
     """
 
     def __init__(
-        self, scales: Scales, measurement: Measurement, previous: "Surrogate | None" = None
+        self,
+        scales: Scales,
+        measurement: Measurement,
+        previous: "Surrogate | None" = None,
+        is_far: bool = False,
     ) -> None:
+        """With is_far, the Hessian's standard deviations are decoupled from the rest."""
         self._hessian_basis, self.origin = measurement.basis, measurement
-        self._hessian = hessian = shrink_eigenvalues(measurement.negative_hessian)
+        hessian = shrink_eigenvalues(measurement.negative_hessian)
+        if is_far and scales.coordinates.indices:
+            hessian = decouple_variances(scales, measurement.basis, hessian)
+        self._hessian = hessian
         self._gradient = self._estimate_gradient(measurement)
         self.radii: FloatArray = np.ones(len(scales.units))
         if previous:
@@ -89,12 +100,17 @@ class Surrogate:
         # A Hessian that only steers is most precise with a low first knot.
         norm = max(TUNING.search_knot_ratio * basis.hessian_norm, math.sqrt(len(axes)))
         basis = replace(basis, hessian_norm=norm)
-        self.basis = scale_scores(scales, basis, axes, np.diag(basis.score_scales**2))
+        covariance = np.diag(basis.score_scales**2)
+        if "score_outer_product" in measurement.releases:
+            covariance = _estimate_score_covariance(measurement, axes)
+        self.basis = scale_scores(scales, basis, axes, covariance)
         ridged_values = hessian.values + np.diag(hessian.vectors.T @ ridge @ hessian.vectors)
         resolutions = measurement.negative_hessian.resolutions
         noise_factor = math.exp(2 * measurement.negative_hessian.compute_relative_errors().max())
+        is_small = len(axes) <= TUNING.small_model_size
+        limit = TUNING.max_condition_number if is_small else TUNING.large_condition_number
         self.is_whitened = bool(
-            values[-1] < TUNING.max_condition_number * noise_factor * values[0]
+            values[-1] < limit * noise_factor * values[0]
             and all(resolutions < TUNING.max_hessian_error * ridged_values)
         )
 
@@ -211,6 +227,16 @@ class Surrogate:
             TUNING.search_unit_count,
             TUNING.min_signal_ratio,
         )
+
+
+def _estimate_score_covariance(measurement: Measurement, axes: FloatArray) -> FloatArray:
+    """Return the scores' mean outer product along axes, with the trace that clipping has cut."""
+    releases, basis = measurement.releases, measurement.basis
+    products = estimate_matrix(releases["score_outer_product"], trusts_basis=True)
+    values = products.floor_values()
+    values *= max(estimate_scalar(releases["score_squared_norm"])) / values.sum()
+    transform = basis.convert_step(axes.T) * basis.score_scales
+    return compute_sandwich_covariance(transform, products.compose_matrix(values))
 
 
 def _predict_norms(
