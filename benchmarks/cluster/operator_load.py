@@ -68,7 +68,8 @@ class LoadedCluster:
             }
             self._process_kinds |= {parent: "consensus", **kinds}
             self._assign_cores(OPERATOR_CORE_COUNT, [each.pid for each in (parent, *kinds)])
-        nodes, _ = local_clusters.start_scripted_nodes(workspace, cluster, 4, node_size)
+        process_count = max(4, cluster.workload.resident_count // 400_000)
+        nodes, _ = local_clusters.start_scripted_nodes(workspace, cluster, process_count, node_size)
         relays = local_clusters.find_processes(cluster, "relay").values()
         self._process_kinds |= dict.fromkeys(psutil.Process(nodes.pid).children(), "node")
         self._process_kinds |= dict.fromkeys(relays, "relay")
