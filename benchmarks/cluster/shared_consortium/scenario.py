@@ -85,6 +85,7 @@ class Scenario(msgspec.Struct, frozen=True):
         return {
             "purpose": DEMO_PURPOSE,
             "precision": DEFAULT_PRECISION,
+            "query_timeout_seconds": 3600,
             "epsilon": self.allowance_epsilon / 2,
             "outage_tolerance_percent": self.outage_tolerance_percent,
         }
