@@ -89,6 +89,8 @@ Each entry records a design decision, the options and their measurements. Figure
 | [gray-failures](gray-failures.md) | A relay derives a node's deadline from its peers, and an impaired leader hands over. A hung node costs about 10 s once instead of 300 s a job. Founding needs no vouch |
 | [wrong-hosts](wrong-hosts.md) | A fit's replicates and each node's own sum of scores show a host with an inverted column, at no cost in a large consortium |
 | [round-latency](round-latency.md) | Without a grace period, the servers add five round trips to a search round: 75 ms instead of 179. A repeated query reuses the nodes' sums |
+| [long-queries](long-queries.md) | A node that pauses returns to its query, and long frames are neither repeated nor taken for silence. Without that, a search of 200 variants stalled under churn |
+| [shared-consortium](shared-consortium.md) | The largest node, and not the number of machines, sets the time of the full-size run. Its rehearsals found a budget loss and a stall |
 | [slow-links](slow-links.md) | Slow links send each frame on two connections: 0.66 s to the last answer instead of 1.30 |
 | [outages](outages.md) | A job pauses beyond its outage limit. Without that, a fit converged 34 standard errors off |
 | [links](links.md) | Certificates are ECDSA P-256, and internal links check a role and a name instead of a host name |

@@ -45,7 +45,7 @@ The mask worker now runs at 6.5 GB/s, where AES alone reaches 8.2. At 58 words i
 A flush stops applying entries, and the leader stops proposing them, once they cover 3 million rows. So 16 jobs' entries no longer
 add up to one stall. A test checks that limit; its effect on a running operator was not timed.
 
-## What remains
+## What remained after the first pass
 
 - A submission gathers every running job's reservations four times. It is slower when over an eighth of the residents are near
   their allowance, which was not measured. One entry can also start several queued jobs.
@@ -59,3 +59,22 @@ add up to one stall. A test checks that limit; its effect on a running operator 
 
 A seal's digest had used a running total in place of the sum of the column `spent`. The digests were equal, but an operator with a damaged row no longer differed from its peers, which
 `test_operator_that_derives_another_state_stops` found. The sum is back. It takes 1 ms at 4 million residents, which the figures above do not include.
+
+## A second pass, and real processes
+
+CPU times of the same export, on a busy machine. The decision digest is unchanged.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Residents are counted by node from packed bits. `reduceat` had cast the whole column | A submission | 26 ms | About 1 ms |
+| Permissions are gathered in blocks. `take` had made a temporary of 32 MB | A submission | 23 ms | About 9 ms |
+| Both, with smaller changes | The mean and longest submission | 92, 122 ms | 60, 88 ms |
+| An audit stores no blocks of ended jobs, since its report never reads them | An audit, for each fit | 80 ms | 0 |
+| The leader lists recent rule changes, instead of scanning a column after every revocation | Its profile at 30 revocations a second | 12% | Not profiled again |
+| Waiting jobs share one interval between decisions of admission | Its profile with 16 paused jobs | 30% | Not profiled again |
+| A snapshot is written from views of the large arrays | The leader's peak memory, with its children | 3,778 and 3,910 MiB | 3,084 MiB |
+
+The last three came from the first run of real operators at this size, with 200 nodes of 20,000 residents. Neither of the two costs in the leader's profile is in a replay.
+
+**What gave nothing.** The update of `spent` takes 4.5 ms, where a plain addition takes 1. A table by packed byte, a mask with AND, and 32-bit products all took 4.2 to 4.8 ms. Raising malloc's thresholds
+saved about 6% of a step, within the noise. Deferring that update would save a third of an audit, but the audit would no longer run the operators' own accounting.

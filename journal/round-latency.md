@@ -59,3 +59,15 @@ On 12 production nodes and 3 shared cores, with one run each, at load averages o
 | Without idle turns and the grace period, and with other changes to the fit and the nodes | 3.4 to 4.9 | 13.3; 16.2 | 4.4 to 4.9, behind 32 |
 
 Concurrency went from 9% to 22% more. One fit already keeps those cores busy for most of its time, so the gain on separate machines should be larger; it was not measured.
+
+## Measured on processes, and left as it is
+
+Five operators, two relays and 250 scripted nodes with 400,000 residents ran default `metro` fits, 106 steps in 45 s, on 4 busy cores. CPU time for each step was 89 ms in the leader, 68 ms in a relay and 25 ms in the planner, idle work included.
+By a sampling profile, the parts that a round waits for are about 11 ms in the leader (applying, sealing, batching) and 14 ms in a relay, of which 3 ms pack the candidates. No function had over a few milliseconds.
+With the links' 75 ms, the servers add about 125 ms to each of a fit's 11 to 18 queries, or 1.4 to 2.3 s.
+
+| Option | Gain for a fit, computed | Why not |
+|---|---|---|
+| Followers acknowledge a seal to each other, so shares leave half a round trip sooner | 0.1 s | It changes how commits are learnt |
+| Seal the next query before the previous step commits | None | A default fit's queries now all depend on their predecessors |
+| A long poll in place of the client's 100 ms | 0.05 s | A held request looks like a paused operator to the client's hedging, and holds an admission slot |

@@ -18,6 +18,7 @@ from benchmarks.cluster import deployment, local_clusters
 from benchmarks.cluster.shared_consortium import machines
 from benchmarks.cluster.shared_consortium import scenario as settings
 from benchmarks.cluster.shared_consortium.clients import Clients
+from benchmarks.cluster.shared_consortium.reference import DRAW_COUNT
 from benchmarks.cluster.shared_consortium.report import create_report
 from benchmarks.cluster.shared_consortium.scenario import Scenario
 from choiceledger.consortium import Consortium
@@ -178,9 +179,12 @@ def print_resources(directory):
 @main.command("report")
 @output_argument
 @checked_option
-def print_report(output_directory, checked_count):
+@click.option("--draws", "draw_count", default=DRAW_COUNT, help="Of the reference; a power of 2.")
+def print_report(output_directory, checked_count, draw_count):
     """Anywhere: print the figures of the client's records, and check a sample of the fits."""
-    print_json(create_report(output_directory, checked_count, len(os.sched_getaffinity(0))))
+    print_json(
+        create_report(output_directory, checked_count, len(os.sched_getaffinity(0)), draw_count)
+    )
 
 
 @main.command("rehearse")

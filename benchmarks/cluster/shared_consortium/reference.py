@@ -18,6 +18,7 @@ from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, draw_lay
 # This fraction of the draws is wider by this factor, which bounds the weights of skewed posteriors.
 _WIDE_FRACTION, _WIDE_FACTOR = 0.25, 2.0
 _MODE_ITERATION_COUNT = 30
+DRAW_COUNT = 1024
 
 
 class Check(NamedTuple):
@@ -168,7 +169,7 @@ def sum_node_derivatives(population, seed, draw_count, node_index, check):
     return sums
 
 
-def compute_references(population, seed, checks, map_function=map, draw_count=1024):
+def compute_references(population, seed, checks, map_function=map, draw_count=DRAW_COUNT):
     """map_function may be that of a pool of processes."""
     sum_node = functools.partial(sum_node_derivatives, population, seed, draw_count)
     largest_first = np.argsort(-np.diff(draw_layout(population, seed)[0])).tolist()

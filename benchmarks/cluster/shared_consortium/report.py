@@ -8,7 +8,7 @@ import numpy as np
 from benchmarks.cluster.latencies import summarize_milliseconds
 from benchmarks.cluster.shared_consortium import scenario as settings
 from benchmarks.cluster.shared_consortium.clients import read_records
-from benchmarks.cluster.shared_consortium.reference import Check, compute_references
+from benchmarks.cluster.shared_consortium.reference import DRAW_COUNT, Check, compute_references
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.units import RHO_UNIT
 
@@ -36,7 +36,7 @@ def summarize_job(record, start_time):
     }
 
 
-def create_report(output_directory, checked_count, process_count):
+def create_report(output_directory, checked_count, process_count, draw_count=DRAW_COUNT):
     scenario = settings.Scenario.load(output_directory)
     names = "start", "alone", "interactive", "search", "revocations", "burst", "reads", "status"
     records = {
@@ -54,7 +54,7 @@ def create_report(output_directory, checked_count, process_count):
     ends = (
         job["submitted_at_seconds"] + job["seconds"] for job in jobs["search"] + jobs["interactive"]
     )
-    checks = check_sample(scenario, records, members, checked_count, process_count)
+    checks = check_sample(scenario, records, members, checked_count, process_count, draw_count)
     return {
         "variant_count": len(members),
         "converged_variant_count": sum(each["converged"] for each in members),
@@ -89,7 +89,7 @@ def create_report(output_directory, checked_count, process_count):
     }
 
 
-def check_sample(scenario, records, members, checked_count, process_count):
+def check_sample(scenario, records, members, checked_count, process_count, draw_count):
     """Check random variants, and the first and the last interactive fit."""
     indices = np.random.default_rng([scenario.seed, 105]).permutation(len(members))[:checked_count]
     sample = [(members[index], records["search"][-1]) for index in indices]
@@ -99,7 +99,7 @@ def check_sample(scenario, records, members, checked_count, process_count):
     checks = [create_check(scenario, records, fit, record) for fit, record in usable]
     with ProcessPoolExecutor(process_count) as pool:
         references = checks and compute_references(
-            scenario.population, scenario.seed, checks, pool.map
+            scenario.population, scenario.seed, checks, pool.map, draw_count
         )
     results = [
         {"job_id": fit["job_id"], "is_accepted": False} for fit, _ in sample if not fit["converged"]
