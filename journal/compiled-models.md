@@ -91,6 +91,9 @@ for any path from a vector to a flag, an integer or a call. On the values of `be
 
 On 1,200 residents the mixed models without Box-Cox took 2.0 to 2.4 times. The two columns replay different recordings of the fits. In a run at a load of 73, the three middle mixed models took 2.6 to 2.9 times, and at worst 3.3.
 
+The mixed logit itself then became a third faster, since its final Hessians take one draw and it finds more pairs. Against that, five runs gave medians of 0.7, 1.1, 1.4, 2.6, 2.8, 2.9, 2.9 and 4.5,
+in the table's order. Their worst were 0.8, 1.4, 1.7, 3.0, 3.6, 3.8, 4.8 and 7.5.
+
 ## A long diary's Hessian
 
 With 3,000 trips and a lognormal coefficient, a resident's whitened Hessian had a simulation error of 1.3, against 0.03 in the tuned kernel. It fell with the number of draws, but not with the subsample's size.
@@ -106,6 +109,6 @@ Stein's identity gives that mean exactly if the posterior is normal.
 
 ## What is left
 
-Mixed models miss the target by 5% to 20%, and with Box-Cox by more, because that fit has twice the queries. Compiled code is 40% of a correlated fit, and near its limit. The rest is NumPy's
+Mixed models miss the target by about 45%, and with Box-Cox by more, because that fit has twice the queries. Latent classes miss it by 30%: a query costs little more than the mixed logit's, but a fit has 25. Compiled code is 40% of a correlated fit, and near its limit. The rest is NumPy's
 work on small arrays, spread over about 30 lines, of which the largest takes 5%. Only compiling that, or float32, could halve it. A lognormal coefficient's sigma also has three to four times the tuned
 kernel's simulation error in its score, probably because the general evaluator lacks the control variates along a posterior's ridge.
