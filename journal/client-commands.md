@@ -162,3 +162,6 @@ Cells are median seconds on the command line, from `benchmarks.cluster.command_t
 | `predict --on` | 8.77 | 2.01 |
 | `predict --on --output` | 8.69 | 4.96 |
 | `pooled`, unchanged | 5.77 | 6.23 |
+
+On `city` with 6,000 residents, the worst gap was then `predict --on --output`: 52 s, against 37 s in Python, which writes no file. PyArrow now writes the CSV:
+4 million values take 0.5 to 0.7 s instead of 4.4 to 5.9 s. The rest is the 256 draws of each trip, which set the accuracy of its probabilities.

@@ -128,6 +128,16 @@ class LocalPrediction:
 
         return pd.DataFrame(self._prediction.compute_probabilities(self._diaries))
 
+    def format_probabilities(self) -> str:
+        """Return `probabilities` as CSV in single precision, with an empty field for NaN."""
+        # PyArrow formats floats about seven times as fast as `DataFrame.to_csv`.
+        import pyarrow
+        import pyarrow.csv
+
+        stream = pyarrow.BufferOutputStream()
+        pyarrow.csv.write_csv(pyarrow.table(self.probabilities.astype(np.float32)), stream)
+        return str(stream.getvalue(), "utf-8")
+
     def summary(self) -> str:
         return format_local_tables(self.result_tables, self._diaries.trip_count, self.warnings)
 

@@ -95,6 +95,5 @@ def predict_on_file(
         prediction, read_trips(path, names, text_names), dictionary
     )
     if output_path:
-        text = result.probabilities.to_csv(index=False, float_format="%.6g")
-        write_output_file(output_path, text, *output)
+        write_output_file(output_path, result.format_probabilities(), *output)
     print_result(result.to_dict(), result.summary(), as_json)
