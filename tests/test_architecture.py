@@ -81,3 +81,9 @@ def test_names_are_compared_only_through_their_keys(component):
 def test_replicated_logic_has_no_clock_or_network(component):
     imported = {module.split(".")[0] for module in list_imports(component)}
     assert not imported & {"asyncio", "datetime", "secrets", "socket", "threading", "time"}
+
+
+def test_no_test_imports_another():
+    """What tests share is in support modules, so that a test can be moved or deleted alone."""
+    pattern = re.compile(r"^\s*(?:from|import) tests\.[\w.]*\btest_", re.MULTILINE)
+    assert [path for path in ROOT.glob("tests/**/*.py") if pattern.search(path.read_text())] == []

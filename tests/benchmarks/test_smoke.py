@@ -34,7 +34,7 @@ ARGUMENTS = {
     "cluster.shared_loads": "--residents 800 --nodes 3 --epsilon 30 concurrent=2",
     "compute.family_fits": "--residents 8 --repeats 1 --processes 1 weighted_logit",
     "compute.family_queries": "--residents 8 --repeats 1",
-    "compute.generic_evaluator": "--repeats 1",
+    "compute.generic_evaluator": "--repeats 1 city town",
     "compute.import_diaries": "--trips 3000 --presets town --phone-trips 3000 --repeats 1",
     "compute.kernel": "--repeats 1",
     "compute.node_fit": "--case small --residents 30 --runs 1",

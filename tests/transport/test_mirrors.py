@@ -5,7 +5,7 @@ from unittest import mock
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import maintain_link, serve_links
 from choiceledger.transport.mirrors import MirrorClient, MirrorServer
-from tests.transport.test_links import RecordingHandler, wait_until, with_network
+from tests.transport.network import RecordingHandler, wait_until, with_network
 
 
 class MirroredPair:
