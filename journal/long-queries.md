@@ -15,7 +15,8 @@ long frames found three more faults, which loopback links hide.
 | A long frame held back the heartbeats behind it | After 3 s the relay would drop the node, and after 1.5 s the node would leave its relay | Any received byte shows that the peer is alive |
 | A mirror copied every frame | It doubles a long transfer, inside which TCP repairs losses without delay | Only frames of up to 32 KiB are copied |
 
-The second rehearsal had all of these but the margin, and finished its search in 1,295 s. The changes were not timed apart, and the last three are covered by unit tests but were not timed on a slow link.
+The second rehearsal had all of these but the margin, and finished its search in 1,295 s. A search of 70 variants on three nodes behind emulated links of 0.5 Mbit/s took 120 s before, with three changes of relay and
+an abandoned query, and 54 s afterwards, with neither. That is one run each, of 22 and 19 queries, and the estimator changed between them. The changes were not timed apart.
 
 ## Options rejected on paper
 

@@ -3,7 +3,6 @@
 Fields are stored by name, so a later release can add one with a default and still read a cache.
 """
 
-import secrets
 from array import array
 from typing import Any, TypeVar
 
@@ -26,9 +25,12 @@ def encode_record(record: object) -> bytes:
     return msgspec.msgpack.encode(record, enc_hook=_encode_value)
 
 
-def encode_record_parts(record: object) -> list[bytes | memoryview]:
-    """Return the bytes of encode_record in parts. Those of large arrays are views, not copies."""
-    marker, views = secrets.token_bytes(16), []
+def encode_record_parts(record: object, marker: bytes) -> list[bytes | memoryview]:
+    """Return the bytes of encode_record in parts. Those of large arrays are views, not copies.
+
+    marker stands for each of those meanwhile. It must be random, so that record cannot contain it.
+    """
+    views = []
 
     def encode_value(value: object) -> object:
         encoded = _encode_value(value)

@@ -12,7 +12,12 @@ import hashlib
 import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION, decode_record, encode_record_parts
+from choiceledger.ledger.encoding import (
+    CACHE_FORMAT_VERSION,
+    decode_record,
+    encode_record,
+    encode_record_parts,
+)
 from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.state import LedgerState
 
@@ -25,12 +30,16 @@ class SnapshotError(ChoiceLedgerError):
 
 
 def encode_snapshot(state: LedgerState) -> bytes:
-    return b"".join(encode_snapshot_parts(state))
+    return b"".join(_prepend_header([encode_record(state)]))
 
 
-def encode_snapshot_parts(state: LedgerState) -> list[bytes | memoryview]:
-    """The parts share memory with state, so they are valid only until it changes."""
-    parts, checksum = encode_record_parts(state), hashlib.sha256()
+def encode_snapshot_parts(state: LedgerState, marker: bytes) -> list[bytes | memoryview]:
+    """See `encode_record_parts`. The parts are valid only until state changes."""
+    return _prepend_header(encode_record_parts(state, marker))
+
+
+def _prepend_header(parts: list[bytes | memoryview]) -> list[bytes | memoryview]:
+    checksum = hashlib.sha256()
     for part in parts:
         checksum.update(part)
     return [_MAGIC + checksum.digest(), *parts]

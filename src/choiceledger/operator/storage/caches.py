@@ -109,7 +109,7 @@ class CacheFiles:
         """Exit with 0, or with the errno of the failure."""
         try:
             isolate_forked_child()
-            _write_incrementally(self._path, encode_snapshot_parts(state))
+            _write_incrementally(self._path, encode_snapshot_parts(state, os.urandom(16)))
             os._exit(0)
         except OSError as error:
             os._exit(error.errno or errno.EIO)
