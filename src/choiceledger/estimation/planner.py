@@ -94,7 +94,9 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     if isinstance(classes := (yield from search_classes(session, task, scales)), str):
         return _stop_early(session, scales, classes)
     scales, class_shares = classes
-    scales = yield from search_linear_parameters(session, scales)
+    if isinstance(linear := (yield from search_linear_parameters(session, scales)), str):
+        return _stop_early(session, scales, linear)
+    scales = linear
     if session.atlas:
         search = yield from search_surface(session, session.atlas, scales)
         if search is None:

@@ -160,6 +160,10 @@ def create_failed_estimate(model: Model, template: str) -> Estimate:
     return Estimate(1.0, standard_errors=(None,) * len(model.parameters), warnings=(warning,))
 
 
+def describe_wrong_sign(name: str, sign: float) -> str:
+    return _WRONG_SIGN.format(name, "lognormal" if sign < 0 else "negative_lognormal")
+
+
 def has_wrong_sign(estimate: Estimate) -> bool:
     return any(_WRONG_SIGN.format("", "") in warning for warning in estimate.warnings)
 
@@ -238,8 +242,5 @@ def _diagnose_signs(
     ]
     affected_names = [parameter.name for item in found for parameter in item.parameters]
     return np.isin(model.parameter_names, affected_names), [
-        _WRONG_SIGN.format(
-            item.name, "lognormal" if item.exponential_sign < 0 else "negative_lognormal"
-        )
-        for item in found
+        describe_wrong_sign(item.name, item.exponential_sign) for item in found
     ]

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from choiceledger.estimation.inference.diagnostics import describe_wrong_sign
 from choiceledger.estimation.measurement.basis import WhiteningBasis
 from choiceledger.estimation.nonlinear.atlas import Atlas
 from choiceledger.estimation.nonlinear.reference_trips import Mask
@@ -23,10 +24,15 @@ from choiceledger.queries.radial_code import FloatArray
 _MAX_BUDGET_FRACTION = 0.12
 # In whitened units. The inner members of a smaller term have too little effect to be charted.
 _MIN_TERM_SIZE = 0.15
+# The search keeps an outer member's position this far from a bound of 0.
+_MIN_POSITION = 1e-2
 
 
-def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[Scales]:
-    """Return scales that start at the end of that search, where the atlas gets a chart."""
+def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[Scales | str]:
+    """Return scales that start at the end of that search, where the atlas gets a chart.
+
+    If a term's lognormal coefficient ends at 0, return the warning with which the fit stops.
+    """
     atlas = session.atlas
     is_free = np.array([item.kind != "nest" for item in session.model.parameters])
     if not atlas or not _needs_outer_members(atlas):
@@ -41,7 +47,8 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     limits = np.array([scales.lower, scales.upper])
     sizes = np.abs(chart.origin[shaped] / np.where(chart.anchor, chart.anchor, 1)[shaped])
     bounds = utilities.bounds[:, shaped] * sizes
-    limits[:, indices[shaped]] = np.where(np.abs(bounds) < 1e-12, [[1e-2], [-1e-2]], bounds)
+    margins = [[_MIN_POSITION], [-_MIN_POSITION]]
+    limits[:, indices[shaped]] = np.where(np.abs(bounds) < 1e-12, margins, bounds)
     bounded = replace(
         scales,
         lower=limits[0],
@@ -50,6 +57,9 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
         start=np.clip(scales.start, *limits),
     )
     point, basis = yield from _search_subspace(session, bounded, is_free)
+    for index, sign in zip(shaped, utilities.exponential_signs[shaped], strict=True):
+        if sign and sign * point[indices[index]] < _MIN_POSITION * (1 + 1e-3):
+            return f"{describe_wrong_sign(utilities.names[index], sign)} (stopped early)"
     axes = basis.axes
     sizes = np.abs(point) * np.linalg.norm(np.linalg.inv(axes), axis=0)
     if (is_weak := sizes[indices[shaped]] < 2 * MAX_WEAK_SIZE).any():
