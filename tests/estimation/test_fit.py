@@ -261,8 +261,10 @@ def test_forecast_predicts_the_standard_errors():
     results = [run_job(LOGIT_TASK, diaries, 1.0, seed) for seed in range(9)]
     forecast = forecast_precision(LOGIT_TASK, results[0].context)
     errors = np.median([item.standard_errors for item in results], axis=0)
-    ratio = np.mean(errors / fit_pooled_logit(diaries).standard_errors)
-    assert forecast.standard_error_ratio == pytest.approx(ratio, rel=0.2)
+    pooled_errors = fit_pooled_logit(diaries).standard_errors
+    for item in (results[0].standard_errors, errors):
+        ratio = np.mean(item / pooled_errors)
+        assert forecast.standard_error_ratio == pytest.approx(ratio, rel=0.2)
     assert forecast.warnings == ()
 
 

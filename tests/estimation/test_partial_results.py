@@ -134,5 +134,5 @@ def test_intervals_beside_an_undetermined_nest_hold_for_its_whole_range(monkeypa
     ratios = result.standard_errors / converged_result.standard_errors
     # b_cost is proportional to theta, and b_age is outside the nest.
     inside, outside = (ratios[result.parameter_names.index(x)] for x in ("b_cost", "b_age"))
-    assert inside > 5 and outside < min(inside / 2, 3)
+    assert inside > 5 and outside < 2
     assert_no_wrong_parameter(result, expected)
