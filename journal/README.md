@@ -26,6 +26,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [restricted-models](restricted-models.md) | Smaller models are derived from one fit at no charge, and marked inaccurate if rejected at p below 0.001 |
 | [analysis-jobs](analysis-jobs.md) | One procedure for ratios of sums serves every table and forecast. Ranges from the dictionary took an extreme appraisal from no coverage to at least 90% |
 | [client-commands](client-commands.md) | One fit and BIC choose among eight specifications, so a study fits in rho 0.157 instead of 2.01 |
+| [capacity](capacity.md) | Where a fit's rho goes; why 300 fits from one allowance are out of reach, and what a separate bound for the variances gains |
 | [precision-targets](precision-targets.md) | A fit raises a small budget as its releases show the need; what limits the fits from one allowance |
 | [reuse](reuse.md) | An extension continues from a stored record of releases |
 | [late-changes](late-changes.md) | A reserve pays for new measurements when residents leave or diaries change near a fit's end |

@@ -20,5 +20,44 @@ deviations between residents. That is cautious. If they were a random sample, a 
 
 **Changed diaries** refuse an extension, although the same allowance could cover them, because a result should name one version of the diaries.
 
-**Not built: a cheap variant that adds a term.** At the base's estimate and a new coefficient of 0, the base's scores are exactly the variant's, so only the new axis, the Hessian's new rows and one [difference of scores](specification-search.md) would have to be paid for.
-Such a variant now costs a whole fit.
+## Cancelled jobs, members and departures
+
+A step's estimate now carries the record whenever a round is added, and the ledger keeps the latest one. Repeating it in every step would need no ledger rule, but a search's members take megabytes.
+A search stores them only when its spending has grown by a fifth.
+
+A record names the fit that made it, so a member or a variant holds its base's. That also fixed a wrong answer: after an eighth of the residents had left a search, its members were 18 standard errors from those who remained,
+because their scores were the base's. The base is now continued from its record (0.6 and 0.7 errors on a cluster), or the intervals get an ordinary fit's allowance. Saying that a member describes its base's residents would have been free,
+but the ledger's warning says the opposite of every job, and a suspended host's diaries must not stay in a result.
+
+**Extending a member failed twice.** It continues the base, and measures the differences again.
+
+| Version | Extensions that ended wider than the member | That missed their precision |
+|---|---|---|
+| The differences with a variant's usual budget | 4 of 10 | 7 of 12 |
+| With 15% of the continued base, and up to three further rounds | 3 of 15, by 4% to 7% | 1 of 6 |
+
+A larger release caps fewer residents and finds more of the differences' tail, and the member's own release is not pooled with it. So a member with intervals is refused. Storing its gradients would take another matrix for each member.
+
+Two faults showed on the way. One false excess in a steering round stayed in a member's error whatever followed (39 times too wide in 1 of 40 variants); an earlier release now counts for less by its own tail.
+And continuing the base *after* the differences, to reach a precision, cost 1.5 to 1.9 fits in 5 of 40.
+
+## A variant that adds terms
+
+At the base's estimate and new coefficients of 0, the base's scores are exactly the variant's. The variant measures the new units, then the Hessian's new rows, which give axes conjugate to the base's, and then the scores along those.
+It is then a member of a base in the larger model. A whole Hessian would have needed no new query, but takes 17 iterations on `metro` where a row takes 2.
+
+| Added term | Rho, over the base's |
+|---|---|
+| No effect: `town`'s logit, 9 parameters (median of 15) | 0.17 |
+| No effect: 21 normal attributes | 0.3 |
+| No effect: `metro`, a product of income and rain | 0.55 to 0.68 |
+| A t-ratio of 20 or 65: `town`'s logit | 0.37, 0.19 |
+| A t-ratio of about 20, among 7 parameters | 0.75 to 0.9 |
+| `metro`'s rain on walking, before the limit on the t-ratio | 0.6 to 2.0, at a precision of 1.9 to 2.7 |
+
+I expected a fortieth of a fit for one of 40 scores. But a fit's ball lets one coordinate grow to 15 standard deviations before it clips, and a release of that coordinate alone needs nearly the same bound to cap as few residents.
+So the saving is large only for an attribute without a tail. The same holds for dropping one term, and is why a batch is so much cheaper for each member.
+
+A strong term moves the optimum so far that its rounds cost more than a new fit. The first round, which costs 3% to 4%, now sends a t-ratio above 80 to an ordinary fit. A limit on the forecast cost of the differences did worse: it sent `town`'s income there too, for 0.65 in place of 0.37.
+
+An added term that could leave trips out is fitted anew, since the base's scores would then be of other trips. That excludes any logarithm. Counting the residents who lose a trip would lift it.

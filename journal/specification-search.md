@@ -110,5 +110,5 @@ A member takes two iterations, one of which only corrects its start. Untried: pr
 
 ## What it does not do
 
-- A member that *adds* a term to an earlier job's model has no control for that coordinate, so `--start-from` gives it only a warm start. Measuring the new columns of the Hessian and the new scores at the base's point would make it a member too.
+- A variant that *adds* a term to an earlier job's model [saves less](reuse.md#a-variant-that-adds-terms).
 - A base in an atlas has no Hessian in the reported parameters, so models with nonlinear terms are fitted one by one.
