@@ -58,6 +58,7 @@ It is then a member of a base in the larger model. A whole Hessian would have ne
 I expected a fortieth of a fit for one of 40 scores. But a fit's ball lets one coordinate grow to 15 standard deviations before it clips, and a release of that coordinate alone needs nearly the same bound to cap as few residents.
 So the saving is large only for an attribute without a tail. The same holds for dropping one term, and is why a batch is so much cheaper for each member.
 
-A strong term moves the optimum so far that its rounds cost more than a new fit. The first round, which costs 3% to 4%, now sends a t-ratio above 80 to an ordinary fit. A limit on the forecast cost of the differences did worse: it sent `town`'s income there too, for 0.65 in place of 0.37.
+A strong term moves the optimum so far that its rounds cost more than a new fit. A first limit sent a t-ratio above 80 to an ordinary fit. On a cluster, terms with 15 to 25 then cost as much as a new fit, and 7 of 10 missed their precision, so the limit is now 12.
+With six parameters, a weak term that failed its Hessian's test cost 1.8 fits, so a base now needs eight parameters for each added one.
 
 An added term that could leave trips out is fitted anew, since the base's scores would then be of other trips. That excludes any logarithm. Counting the residents who lose a trip would lift it.

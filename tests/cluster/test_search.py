@@ -1,5 +1,7 @@
 """A specification search on a running cluster, through the command line and Python."""
 
+import itertools
+
 import pytest
 
 from choiceledger.client.errors import ApiError, JobError
@@ -167,12 +169,14 @@ def test_cancelled_fit_is_extended_from_its_rounds(cluster):
 
 
 def test_variant_that_adds_a_term_reuses_the_earlier_sums(cluster):
-    client, options = cluster.client, {"purpose": PURPOSE, "precision": 1.2, "epsilon": 2000.0}
-    text = MODEL_TEXT.replace("b_cost = {}", "b_cost = {}\nb_fare = {}")
-    text = text.replace('"asc_transit +', '"asc_transit + b_fare * cost_transit +')
-    base = client.fit(text, **options)
-    text = text.replace("b_fare = {}", "b_fare = {}\nb_ride = {}")
-    text = text.replace('"asc_transit +', '"asc_transit + b_ride * time_transit +')
+    client, options = cluster.client, {"purpose": PURPOSE, "precision": 1.03, "epsilon": 2000.0}
+    columns = "time_drive", "time_transit", "cost_drive", "cost_transit"
+    text = MODEL_TEXT
+    for index, (first, second) in enumerate(itertools.combinations(columns, 2)):
+        base_text, term = text, f"b{index} * ({first} - 1.5) * ({second} - 1.5)"
+        text = text.replace("b_cost = {}", f"b_cost = {{}}\nb{index} = {{}}")
+        text = text.replace('"asc_transit +', f'"asc_transit + {term} +')
+    base = client.fit(base_text, **options)
     variant = client.fit(text, start_from=base, **options)
     assert variant.converged and variant.statistics["reused_rho"].value == pytest.approx(
         base.job.rho_spent

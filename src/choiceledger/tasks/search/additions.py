@@ -33,8 +33,8 @@ _STEERING_COST, _MAX_COST = 0.02, 0.6
 _NORM_COST, _MATRIX_COST = 0.1, 0.15
 # The typical clip norm of whitened scores, over their root mean square norm.
 _CLIP_RATIO = 5.0
-# A stronger term needs so many rounds of differences that they cost more than an ordinary fit.
-_MAX_T_RATIO = 80.0
+# A stronger term needs differences that cost as much as an ordinary fit, for wider intervals.
+_MAX_T_RATIO = 12.0
 # The most relative error of the Hessian's new rows, and the factor by which its whitened
 # eigenvalues may differ from 1.
 _MAX_ROW_ERROR, _MAX_EIGENVALUE_RATIO = 0.3, 3.0
@@ -76,6 +76,8 @@ def add_terms(
             break
         total_cost += (cost := max(min(cost, affordable), 1))
         variance = yield from extension.measure_scores(cost)
+        if extension.offset_length * math.sqrt(base.resident_count) > _MAX_T_RATIO:
+            return None
         ratio = max(variance / noise_variance, (1.3 * extension.row_error / _MAX_ROW_ERROR) ** 2)
         if ratio < 1.3:
             break
@@ -180,7 +182,9 @@ class _Extension:
         if not self._releases or self.row_error > _MAX_ROW_ERROR / 2:
             costs["hessian"] = _MATRIX_COST * cost
         self._releases.append((yield from self._run_query(costs)))
-        return float(np.mean(self._estimate_mean(self._releases, "scores").error ** 2))
+        scores = self._estimate_mean(self._releases, "scores")
+        self.offset_length = float(np.linalg.norm(scores.values))
+        return float(np.mean(scores.error**2))
 
     def create_base(self) -> BaseFit | None:
         base, count, embedding = self.base, self.count, self._embedding

@@ -48,7 +48,7 @@ _TYPICAL_COST = 1 / 20
 _MAX_BASE_FRACTION = 3 / 4
 _MAX_PASS_COUNT = 2
 # Of the base's parameters. More added terms cost about as much as an ordinary fit.
-_MAX_ADDED_FRACTION = 1 / 4
+_MAX_ADDED_FRACTION = 1 / 8
 
 
 def create_variant_task(
