@@ -173,7 +173,7 @@ def test_variant_that_adds_a_term_reuses_the_earlier_sums(cluster):
     columns = "time_drive", "time_transit", "cost_drive", "cost_transit"
     text = MODEL_TEXT
     for index, (first, second) in enumerate(itertools.combinations(columns, 2)):
-        base_text, term = text, f"b{index} * ({first} - 1.5) * ({second} - 1.5)"
+        base_text, term = text, f"b{index} * {first} * {second}"
         text = text.replace("b_cost = {}", f"b_cost = {{}}\nb{index} = {{}}")
         text = text.replace('"asc_transit +', f'"asc_transit + {term} +')
     base = client.fit(base_text, **options)
