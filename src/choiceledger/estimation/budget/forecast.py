@@ -19,9 +19,9 @@ from choiceledger.queries.records import JobContext
 _TYPICAL_SEARCH_ROUND_COUNT = 5
 _TYPICAL_OTHER_ITERATION_COUNT = 4
 _TYPICAL_MIN_SHARE = 0.3
-# The upper end of the range. Real surveys have caps of up to 6 times the typical clip norm, and a
-# bias bound that exceeds the noise (journal/underfunded-fits.md).
-_HEAVY_BULK_RATIO, _HEAVY_TAIL_RATIO = 36.0, 2.5
+# The upper end of the range. Real surveys have caps of up to 6 times the typical clip norm, and
+# biases that double the noise (journal/underfunded-fits.md).
+_HEAVY_BULK_RATIO, _HEAVY_TAIL_RATIO = 144.0, 2.5
 
 _NOTE = (
     "The error cannot be known in advance, because it depends on the most extreme diaries and a "
