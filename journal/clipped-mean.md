@@ -176,3 +176,13 @@ An allowance for the distance to a lower cap changed nothing, since the fit's ow
 - **Not built: a smaller sensitivity.** Replacing a diary costs the *diameter* of the set of vectors, and the ball is a loose bound on it. Code words have no negative inner products, so (u, 1) ⊗ c(r) has the same diameter as u ⊗ c(r):
   the norms could have the scores' precision, three times their present one, for nothing. The outer products do not change with a score's sign, so up to half of the scores' budget is free for them too.
   That would return 12% of the budget and locate the cap, on which the bias bound depends. It needs a new argument for the quantized vectors, which nodes now clip to a ball.
+
+## The result, and its price
+
+On fresh seeds (from 971000), the 17 specifications have an error and width of 3.0 and 4.0 with 20,000 residents, and 1.5 and 2.1 with 200,000. Before, they had 3.1 and 3.4, and 1.6 and 1.9.
+So covering the worst coefficient cost a sixth in width. That is more than the replays showed, probably because a measured bias also widens the correlated parameters. `plan`'s range then held only 81% of the fits, so its upper end rose.
+
+**The estimand is now the weak part.** It caps all users of a rare mode, and their norms grow as the constant falls, so it lies far below the generating value. A fit keeps that axis short and caps none of them.
+With 80 users among 20,000 residents, the interval covered the uncapped optimum in 57 of 57 fits, and the capped one in 31. A cap at one rank had that fault below k users; the power mean extends it to about 1.5 k.
+I found this only in the last run, because my synthetic cases had outliers but no rare mode. The likely fix is to give the estimand's norm the fit's own floor on each coefficient's curvature,
+for example by adding a small multiple of the Hessian at equal shares. A floor on the cap itself would bring back the hidden distant group.
