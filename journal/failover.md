@@ -114,6 +114,9 @@ Seconds from the freeze to the opening of the next query that succeeded, at a lo
 In the 4.3 s, the frozen relays had 16% of the nodes, and the last few that were needed came 2 s late, as if from the other frozen relay.
 The counts of relay changes were alike in all versions. A fit also loses the work of the abandoned query, so the target of 2 s added is still missed.
 
+That handshake timeout is now 0.75 s, which still covers a cellular link. With 64 nodes, four freezes took 2.1, 2.5, 2.5 and 3.5 s before and 1.9, 1.9, 2.1 and 2.6 s afterwards. They did not alternate, and the
+later run waited 30 s between freezes instead of 25. The rest is the nodes' silence timeout of 1 to 1.5 s and their three round trips.
+
 ## Responses to each failure during a query
 
 | Event | Response |
