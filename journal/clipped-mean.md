@@ -181,8 +181,10 @@ An allowance for the distance to a lower cap changed nothing, since the fit's ow
 
 On fresh seeds (from 971000), the 17 specifications have an error and width of 3.0 and 4.0 with 20,000 residents, and 1.5 and 2.1 with 200,000. Before, they had 3.1 and 3.4, and 1.6 and 1.9.
 So covering the worst coefficient cost a sixth in width. That is more than the replays showed, probably because a measured bias also widens the correlated parameters. `plan`'s range then held only 81% of the fits, so its upper end rose.
+A search of 30 variants on London's 5,891 households paid more: its median width rose from 1.9 to 3.5 (six seeds, with the plain sum as the reference).
 
 **The estimand is now the weak part.** It caps all users of a rare mode, and their norms grow as the constant falls, so it lies far below the generating value. A fit keeps that axis short and caps none of them.
 With 80 users among 20,000 residents, the interval covered the uncapped optimum in 57 of 57 fits, and the capped one in 31. A cap at one rank had that fault below k users; the power mean extends it to about 1.5 k.
 I found this only in the last run, because my synthetic cases had outliers but no rare mode. The likely fix is to give the estimand's norm the fit's own floor on each coefficient's curvature,
-for example by adding a small multiple of the Hessian at equal shares. A floor on the cap itself would bring back the hidden distant group.
+which needs a definition of a coefficient's unit that `pooled` shares. In that synthetic case, a floor worth 300 users moves the estimand from 16 standard errors below the plain optimum to 2.6
+(the geometric mean alone gives 9.6). A floor on the cap itself would bring back the hidden distant group.
