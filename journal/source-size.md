@@ -23,7 +23,7 @@ The guess had been a few thousand lines of remains from the redesigns. There wer
 | Guards against running leaders of formats 1 to 3, and [one module for each format](legacy-formats.md) | +239 |
 | Splitting the diary reader, the merger, the importer's operations and the messages by job | +261 |
 
-So the aim is missed, and the reorganization made the source larger. Of all lines, 10% are imports, 15% blank and 11% comments or docstrings, and every new module adds to the first two.
+So the aim is missed, and the reorganization made the source larger. With the later fixes and features, it has about 94,300 lines. Of all lines, 10% are imports, 15% blank and 11% comments or docstrings, and every new module adds to the first two.
 
 ## What the excess buys
 
