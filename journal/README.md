@@ -13,7 +13,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [search-clipping](search-clipping.md) | A radial code corrects clipping bias; one clip bound left a rare mode 6.3 standard errors low |
 | [shared-draws](shared-draws.md) | The 64 candidates share draws, with control variates: 22,600 multiply-adds a trip, which misses the target of 10,000 |
 | [hessian-pairs](hessian-pairs.md) | The sum of two steps multiplies their odds ratios, so a Hessian's pairs need no exponential. A fit's work on a node fell from 950 to 270 ms. |
-| [compiled-models](compiled-models.md) | Machine code for each model replaced the interpreter, and a cubic interpolates a Hessian's pairs. The other families' fits fell from up to 28 times the mixed logit's time to 0.7 to 4.5 |
+| [compiled-models](compiled-models.md) | Machine code for each model replaced the interpreter. A cubic that interpolates a Hessian's pairs is up to 4 times faster, but off, since it uses gradients |
 | [likelihood-method](likelihood-method.md) | Residents occupy SIMD lanes, with no branch on a diary value. The speed target was missed by a factor of 3.5 |
 | [model-families](model-families.md) | One branch-free interpreter evaluates nested, nonlinear and correlated models. Searching in products took a bounded willingness to pay from no coverage to 94% |
 | [latent-classes](latent-classes.md) | A family interface, and classes as an affine map to ordinary models. A class that the diaries lack converged in 8 of 8 fits until a test of the squared difference. `pooled` on the general evaluator was 5 times slower |

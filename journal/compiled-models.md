@@ -20,7 +20,7 @@ Evaluating 860 probes takes 108 passes, so even perfect code needs 86 ms, agains
 | Teach the tuned kernel each family: a Cholesky factor, a map of the coefficients, a nest's sums, a Box-Cox feature, a weight | Not built. It would share the mode search and the draws, but it is five changes to the kernel's motion and control variates, and cross-nested logits and other formulas would still need the general evaluator |
 | A logit with one weight a resident on the tuned kernel | Not needed: the general evaluator now takes half of the mixed logit's time for any weights |
 | A Hessian from differences of gradients | Rejected. It is no longer a difference of the candidates' values, and differs from that by half of the truncation error |
-| **A cubic between the doubled axes** | **Kept.** It reproduces the candidates' values to the fourth order, for any family |
+| **A cubic between the doubled axes** | Built, and [off by default](#why-the-interpolation-is-off). It reproduces the candidates' values to the fourth order, for any family |
 | Interpolating the axes and their mirror images too | Rejected. It saves about a third of the compiled work, but no first difference would come from an evaluated value |
 | **Machine code for each model** | **Kept.** I had expected compilation to cost a small node more than it saves. With text templates and no optimizer it takes 80 to 130 ms a model. With the pairs, it saves 0.8 s or more of a fit on 200 residents |
 
@@ -107,8 +107,21 @@ Stein's identity gives that mean exactly if the posterior is normal.
 | 150 trips | 0.43; 0.59 | 0.09; 0.28 | 0.11; 0.13 |
 | 3,000 trips | 0.69; 1.32 | 0.02; 0.04 | 0.01; 0.03 |
 
+## Why the interpolation is off
+
+The method is fixed: every candidate is scored from function values. An interpolated pair's value is accurate, but the second difference that a fit reads from it is
+(g(2a) - g(2b)) · (b - a) / 4 and two diagonal terms, so the off-diagonal Hessian comes from analytic gradients. That is the option rejected above, under another name. The tuned kernel's pairs differ:
+they multiply evaluated probabilities. So `INTERPOLATES_PAIRS` is false, and the tables above, which have it on, show what the requirement costs.
+
+| A whole fit over the mixed logit's, median | Weights | Nests | Box-Cox | Correlated | Mixed, nests | Willingness to pay | Mixed, Box-Cox |
+|---|---|---|---|---|---|---|---|
+| Interpolated | 0.7 | 1.1 | 1.4 | 2.8 | 2.9 | 2.9 | 4.5 |
+| **Evaluated** | 1.5 | 2.2 | 4.0 | 5.5 | 7.2 | 8.3 | 19.1 |
+
+The second row is from a later search, with fewer Hessians.
+
 ## What is left
 
-Mixed models miss the target by about 45%, and with Box-Cox by more, because that fit has twice the queries. Latent classes miss it by 30%: a query costs little more than the mixed logit's, but a fit has 25. Compiled code is 40% of a correlated fit, and near its limit. The rest is NumPy's
+With the interpolation, mixed models miss the target by about 45%, and with Box-Cox by more, because that fit has twice the queries. Latent classes miss it by 30%: a query costs little more than the mixed logit's, but a fit has 25. Compiled code is 40% of a correlated fit, and near its limit. The rest is NumPy's
 work on small arrays, spread over about 30 lines, of which the largest takes 5%. Only compiling that, or float32, could halve it. A lognormal coefficient's sigma also has three to four times the tuned
 kernel's simulation error in its score, probably because the general evaluator lacks the control variates along a posterior's ridge.

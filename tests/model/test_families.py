@@ -232,7 +232,8 @@ def create_hessian_candidates(centre, scales, step=1e-3, curvature=0.0):
 
 @pytest.mark.parametrize("curvature", [0, 10, 1000])
 @pytest.mark.parametrize("name", ["nested", "weighted_logit", "correlated_mixed", "box_cox_mixed"])
-def test_interpolated_pairs_equal_evaluated_ones(name, curvature):
+def test_interpolated_pairs_equal_evaluated_ones(name, curvature, monkeypatch):
+    monkeypatch.setattr("choiceledger.likelihood.generic.pairs.INTERPOLATES_PAIRS", True)
     model, diaries = parse_model(MODELS[name]), load_diaries(4)
     diaries = replace(diaries, offsets=np.array([0, 1, 7, 47, diaries.trip_count]))
     centre, size = choose_centre(model), len(model.parameters)
@@ -250,6 +251,12 @@ def test_interpolated_pairs_equal_evaluated_ones(name, curvature):
     assert errors.max() < 1e-3
     pairs = find_pairs(centre, (candidates - centre).T, 2)
     assert len(pairs.doubled) == (size if curvature < 1000 else 0)
+
+
+def test_every_probe_of_a_hessian_is_evaluated_by_default():
+    centre = choose_centre(parse_model(MODELS["nested"]))
+    candidates = create_hessian_candidates(centre, 0.2, 1e-3, 0)
+    assert len(find_pairs(centre, (candidates - centre).T, 2).evaluated) == len(candidates)
 
 
 @pytest.mark.parametrize("distribution", ["normal", "lognormal"])

@@ -15,6 +15,10 @@ from numpy.typing import NDArray
 
 from choiceledger.model.formulas import Array
 
+# Interpolation makes a Hessian of 40 parameters several times faster. It is off because a pair's
+# value then comes from gradients, and the method scores every candidate from function values. Turn
+# it on only if that requirement is dropped (journal/compiled-models.md).
+INTERPOLATES_PAIRS = False
 # With this many axes or fewer, the gradients cost about as much as the pairs that they replace.
 _MAX_EVALUATED_AXIS_COUNT = 12
 # A fit's axes may be curved. A pair may lie this many axes' lengths from the midpoint; half of the
@@ -65,7 +69,7 @@ def find_pairs(anchor: Array, changes: Array, start: int = 0) -> Pairs:
     """
     probe_count = changes.shape[1]
     max_count = (math.isqrt(9 + 8 * (probe_count - start)) - 3) // 2
-    for count in range(max_count, _MAX_EVALUATED_AXIS_COUNT, -1):
+    for count in range(max_count * INTERPOLATES_PAIRS, _MAX_EVALUATED_AXIS_COUNT, -1):
         # The first sum is twice the first axis, which identifies the count.
         axes, first_sum = changes[:, start : start + count], changes[:, start + count]
         limits = _MAX_COORDINATE_REMAINDER * np.abs(axes).max(axis=1)
