@@ -40,8 +40,21 @@ A plain logit on the same diaries measured 6 or 7 Hessians in its estimation. It
 | The search measures the outer products, if the scores are that large | 8.5; 5.7; 2.02, but 1 of 4 did not converge |
 | And a precise search goes on until its move is under 0.04; and outer products are measured without a known Hessian | 9.2; 5.0; 1.98 |
 
+## Result
+
+A node of 4,000 residents needed 3.9, 4.3 and 4.5 s of CPU for a `metro` fit, against 5.6, 5.2 and 5.6 s with the large models' rules off (`benchmarks.compute.node_fit`, alternately, on a loaded machine).
+With 200,000 residents, `mtc` converged in 50 of 52 fits against 49, in 20 queries against 24.
+
+These are the queries of one or two fits of 19,200 residents at epsilon 8, without ranges in a dictionary.
+
+| Mixed | Plain | Correlated | Nested | Willingness to pay | Box-Cox |
+|---|---|---|---|---|---|
+| 8 to 9 | 9 | 9 to 10 | 13 to 15 | 15 | 18, of which 4 find typical values |
+
 ## What failed
 
+- **Outer products in a mixed logit's search.** Its scores are large only far from the optimum, so whitening them there spoiled the estimation's basis. At the default precision the median rho of 24 fits was 0.00162, and 0.00145 without them; the worst was 0.0035 and 0.0050.
+  An earlier run, before all these changes, had 0.00138. The guess had been the looser condition number, which changed nothing.
 - **Handing over after three rounds.** It saved one query, but the first estimation round, which has half of the budget, lay 10 sampling errors from the optimum. The width rose from 1.22 to 1.36.
 - **A larger last Hessian in the search.** At 14% of the budget instead of 8%, the estimation measured more Hessians, not fewer.
 - **Score-only moves** were not built. The Hessian changes by a factor of 2 to 5 in each of the first three rounds, and the fourth is the estimation's. So each one that is skipped costs a round, which only the generic evaluator's families could afford.

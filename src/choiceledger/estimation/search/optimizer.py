@@ -158,6 +158,8 @@ def _create_blocks(
         Block("score_squared_norm", 1, size / 4, scalar_fraction, SCALAR_LAYER_COUNT - 1),
     ]
     is_anisotropic = basis.score_scales.max() > _MAX_ISOTROPIC_SCORE_SCALE
+    # A mixed logit's scores are that large only far from the optimum.
+    is_anisotropic &= not scales.coordinates.indices
     if is_anisotropic and scales.trip_count > _LONG_DIARY_TRIP_COUNT:
         blocks.append(create_outer_product_block(basis, hessian_fraction))
     return blocks
