@@ -57,6 +57,11 @@ Clipping biases only the six variances: by 0.9 to 2.0 standard errors at a bound
 | The separate bounds for any mixed logit | With four parameters, a standard deviation's interval grew beyond a test's limit of 0.6. They now need 16 other parameters |
 | A layer that only the norms detect is at most as coherent as the one before predicts | 114 for 104 fits on 10 seeds, and the dearest fit fell by 30%. Not kept, because it was not tried on the surveys |
 
+## Later changes took that gain back
+
+After the wider bounds for heavy tails and the shorter search, 20 other seeds gave 74 fits at precision 1.5 and 75 at 1.85, where only 8 were accepted. The median rho at 1.5 rose from 0.0014 to 0.0016, and the dearest fit from 0.0025 to 0.0050.
+The main round's noise is less isotropic (1.27 for 1.10), which points to the basis that the shorter search leaves. The two changes were not measured separately. One real fit cost 0.0058 before the shorter search, and its cause was not traced.
+
 ## What remains
 
 The bias bound's variance for the median parameter is either about 0.05 or 0.4 to 0.9, beside a noise of 1. It jumps when the norms detect the third layer, whose length in 34 dimensions is then all noise. A fit that asks for a high precision number
