@@ -86,6 +86,10 @@ class Clients:
                         self.run_fit("interactive", 1 + index % (settings.LAB_COUNT - 1), deadline)
             search.result()
             sleep_until(start_time + (settings.OPERATOR_LOSS_TIME + 1) * scenario.interval_seconds)
+            # The record must show the successor, however short the interval.
+            while "term" not in (status := self.read_status()) and time.time() < deadline:
+                time.sleep(_STATUS_INTERVAL_SECONDS)
+            self.write_record("status", **status)
         finally:
             self._has_ended.set()
             for process in processes:

@@ -28,7 +28,7 @@ class ElasticityTask(FittedModelTask, frozen=True, tag="elasticities"):
         self, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()
     ) -> Self:
         task = super().resolve(dictionary, narrowed_columns)
-        return replace(task, weight=resolve_weight(self.weight, dictionary))
+        return replace(task, column_ranges={}, weight=resolve_weight(self.weight, dictionary))
 
     def count_model_evaluations(self) -> int:
         return 1 + len(self.columns)
