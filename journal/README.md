@@ -150,7 +150,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [package-layout](package-layout.md) | The layout of the source, and a task stored as kind, version and bytes |
 | [source-size](source-size.md) | The source has almost no dead or repeated code, so it misses its aim of 72,554 lines. What the excess buys |
 | [where-the-time-goes](where-the-time-goes.md) | With 2,000 production nodes the main job takes 47 to 50 s, 8 times its limit, mostly for padding |
-| [standard-setting-comparison](standard-setting-comparison.md) | Both releases fit the main job alternately on the same 500 machines |
+| [standard-setting-comparison](standard-setting-comparison.md) | On the same 500 machines, the main job fell from 44 to 18 s. The slowest tenth of the nodes now takes half of that |
 
 ## Bugs
 

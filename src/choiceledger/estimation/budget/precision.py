@@ -20,7 +20,7 @@ class Precision:
         hessian_error: the relative error below which the Hessian is not measured again.
         extra_layer_count: how many more matrix layers the estimation can detect than the search.
         draw_count: 16 can leave a Hessian 5% off at worst (journal/likelihood-method.md).
-        own_fraction: the cost of the log-likelihood.
+        final_fraction: the cost of the log-likelihood.
     """
 
     min_round_fraction: float
