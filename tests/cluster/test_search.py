@@ -95,7 +95,9 @@ def test_plan_forecasts_the_cost_of_a_catalog_or_of_several_files(cluster, tmp_p
     plan, fit_plan = (client.plan(text, **options) for text in (CATALOG_TEXT, MODEL_TEXT))
     assert (plan.model_count, fit_plan.model_count) == (4, 1)
     assert fit_plan.rho < plan.rho
-    assert 1 / 3 < client.search(CATALOG_TEXT, **options).job.rho_spent / plan.rho < 3
+    # A cluster's noise has no seed, and one search's cost has a long tail (docs/known-issues.md).
+    costs = sorted(client.search(CATALOG_TEXT, **options).job.rho_spent for _ in range(3))
+    assert 1 / 3 < costs[1] / plan.rho < 3
     paths = tmp_path / "catalog.toml", tmp_path / "model.toml"
     for path, text in zip(paths, (CATALOG_TEXT, MODEL_TEXT), strict=True):
         path.write_text(text)
